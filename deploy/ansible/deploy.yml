@@ -11,6 +11,23 @@
     - name: Read the state of the hosts and the control machine
       ansible.builtin.import_tasks: tasks/inspect.yml
 
+    - name: Require qlease_agent_package_file
+      ansible.builtin.assert:
+        that: qlease_agent_package_path is file
+        fail_msg: qlease_agent_package_file {{ qlease_agent_package_path }} is not a file
+        quiet: true
+      any_errors_fatal: true
+      when: qlease_agent_package_file is defined
+
+    - name: Require the agents' upgrade if the radio protocol changes
+      ansible.builtin.assert:
+        that: not qlease_has_old_gateway | bool or qlease_agent_hosts != [] or qlease_agents_upgraded | default(false) | bool
+        fail_msg: >-
+          After this upgrade, {{ inventory_hostname }} serves only upgraded agents. List the robots in the group `robots` and set
+          qlease_agent_package_file, or upgrade them by other means at the same time and pass -e qlease_agents_upgraded=true.
+        quiet: true
+      any_errors_fatal: true
+
 - name: Set up and start the replicas that are not running
   hosts: replicas
   become: true
@@ -50,7 +67,7 @@
       loop: ["check_{{ qlease_service }}_margin.yml", update_service.yml]
       loop_control:
         loop_var: qlease_task_file
-      when: qlease_service in qlease_running_services and qlease_is_outdated and qlease_is_due | default(true)
+      when: qlease_service in qlease_running_services and qlease_is_outdated and (qlease_service == 'replica' or not qlease_has_old_gateway | bool)
 
 - name: Set up the sites and start the gateways that are not running
   hosts: gateways
@@ -88,66 +105,51 @@
   gather_facts: false
   vars:
     qlease_service: gateway
-    qlease_is_due: "{{ not qlease_waits_for_agents }}"
   tasks: *upgrade_tasks
 
-- name: Find the gateways that can serve the new agents
-  hosts: "{{ 'gateways' if qlease_agent_package_file is defined else '!all' }}"
-  gather_facts: false
-  tasks:
-    # A site's only gateway is upgraded after the agents.
-    - name: Check the readiness of a gateway that has the new peer protocol
-      ansible.builtin.uri:
-        url: http://{{ qlease_gateway.monitoring_address }}/readyz
-        use_proxy: false
-      register: qlease_gateway_readiness
-      failed_when: false
-      check_mode: false
-      when: not qlease_waits_for_agents or not qlease_gateway.other_hosts
-
-- name: Upgrade the agents and restart them together
-  hosts: "{{ groups.robots | default('!all') if qlease_agent_package_file is defined else '!all' }}"
-  become: true
-  gather_subset: ["!all", "!min", local]
-  tasks:
-    # A gateway that failed in an earlier play has no result. One that --limit excludes has no qlease_user_id.
-    - name: Require such a gateway at every site
-      ansible.builtin.assert:
-        that: qlease_unserved_sites == []
-        fail_msg: >-
-          The sites {{ qlease_unserved_sites | join(', ') }} have no ready gateway with the new peer protocol, so no agent is upgraded.
-          Repair their gateways, or exclude those and their robots with --limit.
-        quiet: true
-      vars:
-        qlease_gateways: "{{ groups.gateways | map('extract', hostvars) | selectattr('qlease_user_id', 'defined') | list }}"
-        qlease_unserved_sites: >-
-          {{ qlease_gateways | map(attribute='qlease_gateway.site') | difference(qlease_gateways
-             | selectattr('qlease_gateway_readiness.status', 'defined') | selectattr('qlease_gateway_readiness.status', 'eq', 200)
-             | map(attribute='qlease_gateway.site')) }}
-      run_once: true
-
-    - name: Upgrade the agent
-      ansible.builtin.import_tasks: tasks/update_agent.yml
-
-- name: Upgrade the gateways that served the old agents one at a time
+- name: Prepare the gateways whose radio protocol changes
   hosts: gateways
-  serial: 1
   become: true
   gather_facts: false
   vars:
     qlease_service: gateway
-    qlease_is_due: "{{ qlease_waits_for_agents }}"
-    qlease_agent_results: "{{ groups.robots | default([]) | map('extract', hostvars) | map(attribute='qlease_is_agent_current', default=false) }}"
-  pre_tasks:
-    - name: Require upgraded agents
-      ansible.builtin.assert:
-        that: qlease_agents_upgraded | default(false) | bool or (qlease_agent_results != [] and qlease_agent_results is all)
-        fail_msg: >-
-          {{ inventory_hostname }} still serves the old agents of its site. Upgrade them, with the group `robots` and
-          qlease_agent_package_file, or by other means and then pass -e qlease_agents_upgraded=true.
-        quiet: true
-      when: qlease_is_due
-  tasks: *upgrade_tasks
+  tasks:
+    - name: Install the package and the configuration
+      ansible.builtin.include_tasks: tasks/prepare_service.yml
+      when: qlease_has_old_gateway | bool
+
+    - name: Record that the gateway can serve the new agents
+      ansible.builtin.set_fact:
+        qlease_is_prepared: true
+
+- name: Prepare the agents
+  hosts: "{{ groups.robots | default('!all') if qlease_agent_package_file is defined else '!all' }}"
+  become: true
+  gather_subset: ["!all", "!min", local]
+  tasks:
+    - name: Compute the checksum of qlease_agent_package_file
+      ansible.builtin.stat:
+        path: "{{ qlease_agent_package_path }}"
+        checksum_algorithm: sha256
+        follow: true
+      register: qlease_agent_package
+      delegate_to: localhost
+      become: false
+      run_once: true
+
+    - name: Install the agent's package
+      ansible.builtin.include_tasks: tasks/prepare_agent.yml
+      vars:
+        qlease_package: "{{ qlease_agent_package }}"
+
+- name: Restart the agents and those gateways together
+  hosts: "{{ 'gateways:robots' if qlease_agent_package_file is defined else 'gateways' }}"
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Restart at one instant
+      ansible.builtin.import_tasks: tasks/restart_together.yml
+      when: qlease_agent_hosts != [] or groups.gateways | map('extract', hostvars, 'qlease_has_old_gateway') | map('bool') is any
 
 - name: Publish the gateway addresses
   hosts: gateways

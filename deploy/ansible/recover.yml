@@ -12,6 +12,13 @@
   vars:
     qlease_guard: select_backup
   tasks:
+    - name: Require the lost cluster's ID
+      ansible.builtin.assert:
+        that: qlease_lost_cluster | default('') | string is match('[0-9a-f]+$')
+        fail_msg: Pass -e qlease_lost_cluster=CLUSTER_ID, with the ID that `qlease status` prints.
+        quiet: true
+      any_errors_fatal: true
+
     # Until the new cluster exists, the old one can have made decisions since an earlier run.
     - name: Find out whether an earlier run has created the new cluster
       ansible.builtin.set_fact:
@@ -41,9 +48,12 @@
       ansible.builtin.include_tasks: tasks/select_backup.yml
       when: not hostvars.localhost.qlease_has_new_cluster
 
-    - name: Give the new cluster the backup's operators, sites and gateway keys
+    - name: Start the new cluster from the backup
       ansible.builtin.set_fact:
-        qlease_backup_options: "{{ ['--backup-trust-bundle', qlease_selection_bundle_file, '--backup'] + qlease_selection.files }}"
+        qlease_backup_options: >-
+          {{ ['--backup-trust-bundle', qlease_selection_bundle_file, '--backup'] + qlease_selection.files
+             + (qlease_administrator_options + ['--approval-threshold=' ~ qlease_approval_threshold] if qlease_selection.replaces_operators else [])
+             + ['--assume-no-later-revocations' if qlease_selection.keeps_active_robots else '--unconfirmed-out=' ~ qlease_unconfirmed_file] }}
 
     - name: Record the selection's success
       ansible.builtin.import_tasks: tasks/record_guard.yml
@@ -74,24 +84,26 @@
 - name: Create the new cluster, start the gateways and publish their addresses
   ansible.builtin.import_playbook: deploy.yml
 
-- name: Restore the robots
+- name: Check the new cluster
   hosts: replicas
   gather_facts: false
   vars:
-    qlease_guard: restore_robots
+    qlease_guard: check_new_cluster
   tasks:
-    - name: Restore the backup
-      ansible.builtin.import_tasks: tasks/restore_robots.yml
+    - name: Read from a quorum
+      ansible.builtin.command:
+        argv: "{{ ['qlease', 'site', 'list'] + qlease_operator_options }}"
+      changed_when: false
       delegate_to: localhost
       run_once: true
 
-    - name: Record the restore's success
+    - name: Record the check's success
       ansible.builtin.import_tasks: tasks/record_guard.yml
 
-- name: Require a complete restore
+- name: Require a working cluster
   ansible.builtin.import_playbook: require-guard.yml
   vars:
-    qlease_guard: restore_robots
+    qlease_guard: check_new_cluster
 
 - name: Give the robots the new trust bundle
   hosts: robots
@@ -124,15 +136,9 @@
           Usable data directories: {{ qlease_selection.hosts | join(', ') or 'none' }}.
           {% if qlease_selection.is_complete %}That includes every acknowledged decision, assuming that at most
           {{ qlease_selection.tolerated_fault_count }} of them were faulty, truncated or rolled back.
-          {% else %}Later decisions may be missing, so all robots are revoked. Check the operators, review
-          {{ qlease_recovery_directory }}/unconfirmed-robots.txt, and pass it to `qlease robot reinstate --ids-from`.{% endif %}
+          {% else %}Later decisions may be missing; the backup ends at {{ qlease_selection.ends_at or 'an unknown time' }}.{% endif %}
+          {% if qlease_selection.keeps_active_robots %}Its active robots are active.
+          {% else %}Its active robots are revoked until confirmed. Check the operators, review {{ qlease_unconfirmed_file }},
+          and pass it to `qlease robot reinstate --ids-from`.{% endif %}
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}
-      run_once: true
-
-    - name: Require a review of the skipped removals
-      ansible.builtin.fail:
-        msg: >-
-          The cluster is recovered, but the restore skipped removals of the backup. Decide about each robot in
-          {{ qlease_recovery_directory }}/skipped-removals.txt, and then delete that file.
-      when: (qlease_recovery_directory + '/skipped-removals.txt') is exists
       run_once: true

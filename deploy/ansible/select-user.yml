@@ -4,6 +4,12 @@
   hosts: all
   gather_facts: false
   tasks:
+    - name: Require a supported version of Ansible
+      ansible.builtin.assert:
+        that: ansible_version.full is version('2.14', '>=')
+        fail_msg: ansible-core is {{ ansible_version.full }}, expected at least 2.14
+        quiet: true
+
     - name: Read the user ID
       ansible.builtin.command: id --user
       register: qlease_user_id

@@ -10,7 +10,7 @@
 - **Cause:** `restore_backup` in `crates/qlease/src/commands/client/backup.rs`, `describe_archive` and `restore_unconfirmed_robots` use
   `created_at` of the last entry. No replica checks that time, and an archive records no time of its own.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (a correct clock). The date 1970 showed in one upgrade from 0.3.0.
-- **Test:** `testing/regressions/recovery/backup-time-hides-later-revocation.py`, for the fast clock.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
 - **Status:** fixed
 - **Fix:** an export reads the median of the replicas' clocks before it reads the end of the log, and stores it in a trailer. `verify`
   and `restore` print that time. The time of the last decision skips the replicas' own decisions, which have none.

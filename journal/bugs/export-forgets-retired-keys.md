@@ -9,7 +9,7 @@
   has none. Only a restore submits `RetireRobotKeys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (a restore).
 - **Test:** `testing/regressions/recovery/export-forgets-retired-keys.py`.
-- **Status:** fixed from rules version 4
+- **Status:** fixed; upgrades start from 0.4.0, and a lost audit entry no longer needs an export
 - **Fix:** the new query `UsedRobotKeys` reads the keys from the state, so it needs no audit log. A full export adds a row without an ID for
   each key that no robot holds. An import retires them before it enrols a robot, and refuses a key that a robot of the cluster holds.
   `--ids-from` skips these rows.

@@ -1,6 +1,6 @@
 # After two recoveries, a longer backup of the first cluster undoes the second one's decisions
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore applies only the removals that no earlier restore has applied (`docs/backups.md`), and a delayed enrolment
   cannot undo an acknowledged removal (R5).
@@ -13,4 +13,4 @@
 - **Fix:** a restore refuses a backup that shares a robot ID or key with the cluster, if the cluster was restored from another source.
   It accepts the backup if its own log restores that source, which makes it the newer one.
 - **Cost:** after a second recovery, an operator repeats the removals of such a backup by hand.
-- **Test:** `testing/regressions/recovery/longer-backup-after-two-recoveries.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,5 +1,6 @@
 # The list of a longer backup's restore cannot be reinstated
 
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** `robot reinstate --ids-from` reinstates the robots that a restore lists (`docs/runbook.md`), also after a longer
   backup was applied (`docs/backups.md`).
@@ -12,4 +13,4 @@
   reason would have failed if another administrator applied the longer backup.
 - **Cost:** nothing measurable: one comparison for each revocation.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (only the longer backup is restored).
-- **Test:** `testing/regressions/recovery/longer-backup-blocks-reinstatement.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

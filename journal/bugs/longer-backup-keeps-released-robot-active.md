@@ -1,5 +1,6 @@
 # A longer backup does not remove a robot that was retired and released
 
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** `backup restore` applies a longer backup to a recovered cluster (`docs/backups.md`), and keys that the backup had
   removed stay unusable (`docs/runbook.md`).
@@ -15,6 +16,4 @@
   and the cluster's state may be the newer one.
 - **Cost:** a restore reads all robots of the new cluster, instead of the backup's IDs.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the ID is not released).
-- **Test:** `testing/regressions/recovery/longer-backup-keeps-released-robot-active.py`, and
-  `a_longer_backup_after_a_shorter_one_is_reproduced_or_refused_or_each_difference_is_named`
-  in `crates/operator/client/tests/client/restore.rs`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,6 +1,6 @@
 # A longer backup loses the revocation of a retired robot's successor
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore applies each removal that no earlier restore has applied (`docs/backups.md`).
 - **Symptom:** `amr-1` was retired in the first backup. In a longer one, the ID had a successor that was revoked as stolen. That restore
@@ -12,4 +12,4 @@
 - **Fix:** if the cluster has retired the ID and never had the revoked key, the restore skips the revocation, names the robot and exits
   with 3. A repetition revokes the robot once it is enrolled.
 - **Cost:** none. The key is not reserved, because retiring it could not be undone.
-- **Test:** `testing/regressions/recovery/longer-backup-loses-revocation-of-successor.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

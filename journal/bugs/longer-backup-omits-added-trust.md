@@ -1,6 +1,6 @@
 # A longer backup does not add trust that a shorter one lacked
 
-- **Status:** open
+- **Status:** closed; [a restore no longer merges](../exact-restore.md), and `backup diff` lists those decisions
 - **Found by:** a model, by reading during a related fix.
 - **Symptom:** a longer backup that is restored over a shorter one applies its removals and new robots. It only names its later
   reinstatements, admissions, labels, operators and gateway keys, and exits with 0.
@@ -12,4 +12,4 @@
 - **Labels are no exception:** the [VDA 5050 bridge](../../docs/integrations.md) finds a vehicle by two labels. Copying those of a revoked
   robot would end the pause of its present vehicle, and copying those of an active robot can end a retired vehicle's. An operator who
   sees the right vehicle paused signs nothing, so the logs again cannot show whether a copy is safe.
-- **Test:** `testing/regressions/recovery/longer-backup-omits-added-trust.py`, expected to fail.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -9,6 +9,6 @@
 - **Cause:** as in [restore-by-other-key-repeats-removals](restore-by-other-key-repeats-removals.md), only an equal digest keeps
   `restore_removals` from repeating a removal. The digest covers the robots for which the removal is still in force, and those differ.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (the longer backup lifts nothing).
-- **Test:** `testing/regressions/recovery/longer-backup-repeats-partly-lifted-removal.py`.
-- **Status:** fixed
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix and cost:** those of `restore-by-other-key-repeats-removals.md`. A restore decides for each robot whether a removal is new.

@@ -1,6 +1,6 @@
 # A longer backup revokes a robot from which it took no site or zone
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore revokes a robot for a site or zone that the backup has newly taken from it, and only names other differences
   (`docs/backups.md`).
@@ -11,4 +11,4 @@
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (`robot admit` adds the second zone).
 - **Fix:** the restore follows each robot's zones through the backup's log, so a move removes only the site and zones that the robot left.
 - **Cost:** one zone set for each robot in memory while an archive is read.
-- **Test:** `testing/regressions/recovery/longer-backup-revokes-robot-after-repeated-move.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,6 +1,6 @@
 # If every replica lacks an audit entry, none is ready and backups fail
 
-- **Status:** open
+- **Status:** fixed for backups by [a certified state](../exact-restore.md#a-backup-without-the-log)
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** `status` shows no ready replica and `backup create` fails, although revocations commit.
 - **Cause:** Readiness and backups need the whole log, and no peer has the entry.
@@ -11,4 +11,4 @@
   `backup create --after` an earlier backup that has the entry succeeds from the running cluster, and both files verify with all 4 decisions.
   From the directories it fails, because it replays their whole log.
 - **Remedy:** Continue such a backup, or export the robots. [Replicas can still be replaced](lost-audit-entry-blocks-replacement.md).
-- **Test:** `testing/regressions/storage/lost-audit-entry-blocks-backups.py`, expected to fail.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,6 +1,6 @@
 # A backup from data directories does not record when it ends
 
-- **Status:** fixed for five or more directories, and open for fewer and for 0.3.0
+- **Status:** fixed by block times; impossible for data that has none
 - **Found by:** a model, by reading during a related fix.
 - **Symptom:** Its restore cannot say from which time on revocations are missing. The same holds for a backup of 0.3.0.
 - **Cause:** No block records a time, and [an author's clock can be wrong](backup-time-hides-later-revocation.md).
@@ -15,5 +15,4 @@
 - **Fix:** A replica stores its clock in `disk-usage` every hour. If five directories count, the backup records the earliest of their
   last times. A correct one of them holds each decision that was acknowledged before it.
 - **Cost:** The time can be an hour too early, which lengthens the review. None in speed or format.
-- **Test:** `testing/regressions/recovery/offline-backup-lacks-end-time.py`, expected to fail for three directories after it has
-  checked seven, and `the_end_time_is_the_earliest_of_at_least_five_directories` in `crates/operator/client/tests/client/offline_backup.rs`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

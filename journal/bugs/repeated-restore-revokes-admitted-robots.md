@@ -13,8 +13,8 @@
   `create_removal_decision` truncates differently from 0.3.0, which gives another digest.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (no change between the restores). One recovery with 0.3.0, followed by the
   upgrade, also revoked the admitted robots.
-- **Test:** `testing/regressions/recovery/repeated-restore-revokes-admitted-robots.py`.
-- **Status:** fixed
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix:** the replay records the log sequence of each move and zone removal. A restore revokes a robot only for one that no earlier restore
   covered. It does not open a site that an operator retired, or retire one that an operator has changed, and names such sites.
 - **Cost:** see `restore-by-other-key-repeats-removals.md`.

@@ -11,8 +11,8 @@
   reading the robot. Only an equal digest prevents a repetition, and the digest covers the author's key. The plan compares the robots afterwards,
   when they equal the backup's again.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (one key makes both restores).
-- **Test:** `testing/regressions/recovery/restore-by-other-key-repeats-removals.py`.
-- **Status:** fixed
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix:** a restore reads the new cluster's audit log (`restore/history.rs`), and one planner decides every removal
   (`restore/removal_plan.rs`). Each removal applies at most once. It is recognized by its request ID, or by the log sequence in the reason
   of a restore's enrolments, or of one closing decision where the cluster already had robots. Neither depends on the author, who must be an administrator, and 0.3.0 wrote the same IDs and enrolments. A robot loses its key if and only if the backup

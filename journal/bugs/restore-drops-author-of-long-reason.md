@@ -1,5 +1,6 @@
 # A restored revocation with a long reason loses its author
 
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** each restored revocation keeps its time, author and reason (`docs/runbook.md`).
 - **Symptom:** a responder revoked a robot with a reason of 1,020 bytes. After the restore, `robot explain` named the
@@ -9,5 +10,5 @@
 - **Fix:** the reason is shortened so that the author's name fits after it.
 - **Cost:** such a reason loses its last bytes, which the backup still has.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (a reason of 100 bytes).
-- **Test:** `testing/regressions/recovery/restore-drops-author-of-long-reason.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
 - Status: fixed

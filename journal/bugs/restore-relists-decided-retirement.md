@@ -1,6 +1,6 @@
 # A repeated restore lists a retirement that an operator has decided
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A reinstatement [ends the listing](label-hides-skipped-retirement.md) of a skipped retirement.
 - **Symptom:** A backup had retired a robot and reused its ID. The restore skipped that retirement, and an operator reinstated the robot.
@@ -12,5 +12,4 @@
 - **Fix:** A reinstatement records which removals were restored before it. Only a retirement after those is listed. That also covers
   a retirement in force, when a later backup revokes the robot's key under another ID.
 - **Cost:** None in speed or format.
-- **Test:** `testing/regressions/recovery/restore-relists-decided-retirement.py`, and
-  `a_decided_retirement_is_not_listed_after_a_restored_key_revocation` in `crates/operator/client/tests/client/restore/repetition.rs`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,6 +1,6 @@
 # After a restore, the VDA 5050 bridge no longer pauses released or moved vehicles
 
-- **Status:** open
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A vehicle [stays paused](../../docs/integrations.md#vda-5050) after `robot release`, and after a move while it is revoked.
 - **Symptom:** One robot of north was retired and released, and another revoked and moved to south. After a restore of a complete backup, north's

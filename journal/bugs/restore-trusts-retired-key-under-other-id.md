@@ -1,5 +1,6 @@
 # A restore leaves a retired key active under another ID
 
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** keys that the backup had removed stay unusable after a restore (`docs/runbook.md`).
 - **Symptom:** the backup retired `amr-1` and replaced the key of `amr-2`. Before the restore, both old keys were enrolled in
@@ -15,5 +16,4 @@
   The holder of a retired key now also loses it: see `reinstatement-trusts-key-that-backup-retired.md`.
 - **Cost:** a restore reads all robots of the new cluster, instead of the backup's IDs.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the keys are enrolled under their old IDs).
-- **Test:** `testing/regressions/recovery/restore-trusts-retired-key-under-other-id.py`, and
-  `a_retired_or_revoked_key_is_revoked_under_any_id` in `crates/operator/client/tests/client/restore.rs`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

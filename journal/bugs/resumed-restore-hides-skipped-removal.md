@@ -1,6 +1,6 @@
 # The repetition of a failed restore does not report a skipped removal
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore exits with 3 if it skips the removal of a released ID (`docs/backups.md`), and an interrupted one can be run again.
 - **Symptom:** a longer backup revoked an ID that the new cluster had released and enrolled again. The first run warned of that, and then
@@ -12,4 +12,4 @@
 - **Fix:** after an ID's first retirement or release, a removal counts as restored only if the log has its decision. A retirement that
   became a revocation had the same fault, and is now reported until an operator changes the robot.
 - **Cost:** every repetition that skips a removal exits with 3, also after a review.
-- **Test:** `testing/regressions/recovery/resumed-restore-hides-skipped-removal.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

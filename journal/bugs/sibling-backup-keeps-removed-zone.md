@@ -1,6 +1,6 @@
 # A sibling cluster's backup leaves a robot in a removed zone
 
-- **Status:** fixed
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A restore [revokes](../../docs/backups.md#apply-a-longer-backup) a robot that was enrolled before the first restore, with a
   zone that the backup does not grant.
@@ -11,4 +11,4 @@
   removal in the backup's log, and B's log has only the resulting enrolment.
 - **Fix:** The whole grant is compared again at the first restore of each source, unless the cluster has restored every backup that the source did.
 - **Cost:** That restore also [revokes a robot that was rightly admitted](successor-backup-repeats-removals.md), and says so.
-- **Test:** `testing/regressions/recovery/sibling-backup-keeps-removed-zone.py`.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -1,6 +1,6 @@
 # A backup of a sibling cluster undoes a reinstatement and an admission
 
-- **Status:** fixed, except for admissions if the sibling restored a longer backup
+- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Two clusters were recovered from one backup. One reinstated a robot, admitted another to a zone, and restored a backup of its sibling, which had no new removal. Both robots were revoked.
 - **Cause:** The sibling's copy of a removal has another digest, so it counted as new. And the first restore of each source compared the whole grant of every robot.
@@ -10,5 +10,4 @@
 - **No fix is possible** if the sibling restored a longer backup. Its log has only the resulting grant, and is the same whether the first
   cluster removed the zone or never granted it. The restore then revokes and names the robot. Restoring that longer backup first avoids it.
 - **Cost:** None in speed or format.
-- **Test:** `testing/regressions/recovery/successor-backup-repeats-removals.py`, and `a_sibling_backup_*` in
-  `crates/operator/client/tests/client/restore/repetition.rs`. Of those, `a_sibling_backup_with_a_longer_source_keeps_an_admission` is expected to fail.
+- **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.

@@ -20,18 +20,19 @@ qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.ql
 qlease_recovery_directory: "{{ qlease_directory }}/lost-{{ qlease_lost_cluster }}"
 qlease_lost_bundle_file: "{{ qlease_recovery_directory }}/trust-bundle.toml"
 qlease_lost_cluster_line: cluster = "{{ qlease_lost_cluster }}"
+qlease_unconfirmed_file: "{{ qlease_recovery_directory }}/unconfirmed-robots.txt"
 qlease_selection_file: "{{ qlease_recovery_directory }}/backup.json"
-qlease_selection: "{{ lookup('file', qlease_selection_file) | from_json }}"
+# Before 2.19, Ansible expands every variable of an expression first. So each must be valid in every state.
+qlease_selection: "{{ (lookup('file', qlease_selection_file) if qlease_selection_file is exists else '{}') | from_json }}"
 qlease_selection_bundle_file: "{{ qlease_selection.trust_bundle_file | default(qlease_lost_bundle_file) }}"
-qlease_usable_directories: "{{ (qlease_export.stdout | from_json).directories | selectattr('problem', 'none') | list }}"
+qlease_usable_directories: "{{ (qlease_export.stdout | default('{}', true) | from_json).directories | default([]) | selectattr('problem', 'none') | list }}"
 qlease_verified_backups: >-
   {{ (qlease_verification.results | default([]) + qlease_file_verification.results | default([]))
      | selectattr('rc', 'defined') | selectattr('rc', 'eq', 0) | list }}
 
-# Agents trust each other only through a gateway with their version of the peer protocol.
-qlease_peer_protocol: 2
-qlease_has_old_gateway: "{{ 'gateway' in qlease_running_services | default([]) and qlease_recorded.qlease_gateway.peer_protocol | default(1) != qlease_peer_protocol }}"
-# Whether this gateway must serve the old agents: it is not the first of several that all are old.
-qlease_waits_for_agents: >-
-  {{ qlease_has_old_gateway and not (qlease_gateway.other_hosts and inventory_hostname < qlease_gateway.other_hosts | min
-     and qlease_gateway.other_hosts | map('extract', hostvars, 'qlease_has_old_gateway') is all) }}
+# An agent gets leases only from a gateway with its version of the radio protocol.
+qlease_radio_protocol: 3
+qlease_has_old_gateway: >-
+  {{ 'gateway' in qlease_running_services | default([]) and qlease_recorded.qlease_gateway.radio_protocol | default(0) != qlease_radio_protocol }}
+qlease_agent_hosts: "{{ groups.robots | default([]) if qlease_agent_package_file is defined else [] }}"
+qlease_agent_package_path: "{{ [qlease_deployment_file | dirname, qlease_agent_package_file | default('')] | path_join }}"

@@ -19,6 +19,19 @@
         force: false
       when: qlease_lost_bundle_file is exists
 
+    - name: Require a command line that can restore
+      ansible.builtin.command: qlease init cluster --help
+      register: qlease_help
+      changed_when: false
+      failed_when: "'--assume-no-later-revocations' not in qlease_help.stdout"
+
+    - name: Require the administrators' public keys
+      ansible.builtin.assert:
+        that: item.split('=', 2)[2] is file
+        fail_msg: "{{ item.split('=', 2)[2] }} is not a file"
+        quiet: true
+      loop: "{{ qlease_administrator_options if qlease_replace_operators | default(false) | bool else [] }}"
+
     - name: Read the cluster's status
       ansible.builtin.command:
         argv: "{{ ['qlease', 'status'] + qlease_operator_options }}"

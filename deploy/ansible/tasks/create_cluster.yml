@@ -22,11 +22,13 @@
     - name: Install the configuration
       ansible.builtin.import_tasks: configure_service.yml
 
+    # That of a restored cluster holds the audit log.
     - name: Copy the genesis file
       ansible.builtin.copy:
         src: "{{ qlease_directory }}/genesis.bin"
         dest: /etc/qlease/genesis.bin
-        mode: "644"
+        group: qlease
+        mode: "640"
 
     # An interruption inside this command leaves an empty disk. `throttle` limits that to one replica.
     - name: Create the data directory

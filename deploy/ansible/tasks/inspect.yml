@@ -31,14 +31,14 @@
     # genesis.bin exists only until every replica has been initialized.
     qlease_is_new_cluster: "{{ (qlease_directory + '/trust-bundle.toml') is not exists or (qlease_directory + '/genesis.bin') is exists }}"
 
-# Only recover.yml sets qlease_backup_options, which give a new cluster the backup's operators.
+# Only recover.yml sets qlease_backup_options, which start a new cluster from the backup.
 - name: Refuse to create a cluster during an unfinished recovery
   ansible.builtin.shell:
     chdir: "{{ qlease_directory }}"
     cmd: |
       for directory in lost-*; do
-        test -e "$directory/backup.json" && test ! -e "$directory/restored.json" || continue
-        echo "the recovery in $PWD/$directory is unfinished; run recover.yml again, or move that directory away to create an empty cluster" >&2
+        test -e "$directory/backup.json" || continue
+        echo "the recovery in $PWD/$directory may be unfinished; run recover.yml again, or move that directory away to create an empty cluster" >&2
         exit 1
       done
   changed_when: false

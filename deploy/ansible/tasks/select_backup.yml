@@ -90,11 +90,6 @@
           qlease_backup_trust_bundle_file to the cluster's first trust bundle.
         quiet: true
 
-    - name: Discard the result of an abandoned recovery
-      ansible.builtin.file:
-        path: "{{ qlease_recovery_directory }}/restored.json"
-        state: absent
-
     - name: Record the selection
       ansible.builtin.template:
         src: backup_selection.json.j2

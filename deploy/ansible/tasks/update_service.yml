@@ -1,31 +1,6 @@
 ---
-# After a failure below, the host must count as outdated for the former deployment file too.
-- name: Clear the recorded revision
-  ansible.builtin.copy:
-    content: "{{ qlease_record | combine({'revision': '', 'time_servers': qlease_time_servers if qlease_has_time_servers else []}) | to_json }}"
-    dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
-    mode: "644"
-  vars:
-    qlease_record: "{{ qlease_recorded['qlease_' + qlease_service] | default({}) }}"
-    qlease_has_time_servers: "{{ qlease_record.time_servers | default([]) == qlease_time_servers }}"
-  when: qlease_record != {} and qlease_is_outdated
-
-- name: Install the package
-  ansible.builtin.include_tasks: install_package.yml
-  when: qlease_needs_package
-
-# A restart of chrony can step the clock, so it needs the same fault margin as that of the service.
-- name: Configure chrony
-  ansible.builtin.include_tasks: chrony.yml
-  when: qlease_time_servers not in [[], qlease_recorded['qlease_' + qlease_service].time_servers | default([])]
-
-- name: Install the configuration
-  ansible.builtin.import_tasks: configure_service.yml
-
-# The keys, the trust bundle or the package can have changed without the configuration.
-- name: Check that the service can start
-  ansible.builtin.command: qlease config validate /etc/qlease/{{ qlease_service }}.toml
-  changed_when: false
+- name: Install the package and the configuration
+  ansible.builtin.import_tasks: prepare_service.yml
 
 - name: Restart the service
   ansible.builtin.systemd:
@@ -33,17 +8,5 @@
     enabled: true
     state: restarted
 
-- name: Wait until the service is ready
-  ansible.builtin.uri:
-    url: http://{{ qlease_server.monitoring_address }}/readyz
-    use_proxy: false
-  register: qlease_readiness
-  until: qlease_readiness.status == 200
-  retries: "{{ qlease_retry_count }}"
-  delay: 1
-
-- name: Record the revision
-  ansible.builtin.copy:
-    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_time_servers, 'peer_protocol': qlease_peer_protocol} | to_json }}"
-    dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
-    mode: "644"
+- name: Record the service once it is ready
+  ansible.builtin.import_tasks: record_service.yml

@@ -25,12 +25,12 @@
       ansible.builtin.assert:
         that:
           - qlease_summary.cluster_id == qlease_lost_cluster
-          - not hostvars.localhost.qlease_has_new_cluster or qlease_summary.decision_count <= qlease_selection.decision_count
+          - not hostvars.localhost.qlease_has_new_cluster or qlease_summary.decision_count <= qlease_selection.decision_count | default(0)
         fail_msg: >-
           qlease_backup_files has {{ qlease_summary.decision_count }} decisions of cluster {{ qlease_summary.cluster_id }},
           expected cluster {{ qlease_lost_cluster }}.
-          {% if hostvars.localhost.qlease_has_new_cluster %}The new cluster was created from {{ qlease_selection.decision_count }}. Apply a longer
-          backup with `qlease backup restore`, and run the playbook without qlease_backup_files.{% endif %}
+          {% if hostvars.localhost.qlease_has_new_cluster %}The new cluster was created from {{ qlease_selection.decision_count }}. Pass a longer
+          backup to `qlease backup diff`, and run the playbook without qlease_backup_files.{% endif %}
         quiet: true
       vars:
         qlease_summary: "{{ qlease_file_verification.results[0].stdout | from_json }}"

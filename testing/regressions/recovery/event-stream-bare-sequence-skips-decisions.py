@@ -6,4 +6,4 @@
 from event_follower import resume_after_recovery
 from recovery_harness import run_reproduction
 
-run_reproduction(lambda: resume_after_recovery(is_genesis_from_backup=True))
+run_reproduction(resume_after_recovery)

@@ -64,10 +64,7 @@ def reproduce_bug():
     if not IS_CONTROL:
         cluster.run_client("backup", "create", "--out=backup.archive")
         cluster.stop_servers()
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", "--backup-trust-bundle", old_cluster.bundle_file
-        )
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
     start_console(cluster)
     cluster.revoke_robot("amr-1")
     status, text = read_events("-H", f"Last-Event-ID: {last_id}")

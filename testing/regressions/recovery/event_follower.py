@@ -44,22 +44,22 @@ def read_decisions(after, last_reason):
     raise EOFError(f"the stream ended before a decision with the reason {last_reason!r}")
 
 
-def resume_after_recovery(is_genesis_from_backup: bool) -> tuple[bool, str]:
+def resume_after_recovery() -> tuple[bool, str]:
     cluster = old_cluster = Cluster("old")
     cluster.create_site()
     for index in range(4):
         cluster.enrol_robot(f"amr-{index}", f"--reason=old-{index}")
+        if index == 0:
+            cluster.run_client("backup", "create", "--out=backup.archive")
+    # The follower has seen decisions that the backup lacks.
     console = start_console(cluster)
     last_sequence = read_decisions(0, "old-3")[-1]["sequence"]
     assert len(read_decisions(last_sequence - 1, "old-3")) == 1, "a bare sequence does not resume"
     kill_process(console)
     if not IS_CONTROL:
-        cluster.run_client("backup", "create", "--out=backup.archive")
         cluster.stop_servers()
-        options = ["--backup", "backup.archive", "--backup-trust-bundle", old_cluster.bundle_file]
-        cluster = Cluster("new", *(options if is_genesis_from_backup else []))
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
-    cluster.revoke_robot("amr-1")
+        cluster = old_cluster.restore_backup()
+    cluster.revoke_robot("amr-0")
     for index in range(last_sequence):
         cluster.enrol_robot(f"new-{index}", f"--reason=new-{index}")
     last_reason = f"new-{last_sequence - 1}"

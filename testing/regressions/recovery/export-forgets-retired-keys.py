@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Usage: export-forgets-retired-keys.py PATH_TO_QLEASE [--control].
 
-The robots move to a new cluster by `robot export` and `robot import`, as the runbook prescribes after
-a lost audit entry. A retired robot's key is then enrolled under another ID. The control restores a backup.
+The robots move to a new cluster by `robot export` and `robot import`.
+A retired robot's key is then enrolled under another ID. The control restores a backup.
 """
 
 import csv
@@ -38,11 +38,11 @@ def reproduce_bug() -> tuple[bool, str]:
     old_cluster.run_client("backup", "create", "--out=backup.archive")
     old_cluster.stop_servers()
 
-    cluster = Cluster("new")
-    cluster.create_site()
     if IS_CONTROL:
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
     else:
+        cluster = Cluster("new")
+        cluster.create_site()
         cluster.run_client("robot", "import", "robots.csv", "--yes")
     options = ("--site=north", f"--key-hash={compute_sha256('amr-1')}", "--yes")
     result = cluster.run_client("robot", "enrol", "amr-2", *options, check=False)

@@ -23,15 +23,7 @@ def reproduce_bug() -> tuple[bool, str]:
     source.run_client("backup", "create", "--out=backup.archive", "--timeout=60")
     expected = list_zones(source)
     source.stop_servers()
-    try:
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", "--backup-trust-bundle", source.bundle_file
-        )
-    except RuntimeError as error:
-        if "genesis.bin" not in str(error):
-            raise
-        return True, str(error)
-    cluster.restore_backup(source, "--unconfirmed-out=ids.txt", "--timeout=60").check_returncode()
+    cluster = source.restore_backup()
     cluster.run_client("backup", "create", "--out=new.archive", "--timeout=60")
     has_other_zones = list_zones(cluster) != expected
     return has_other_zones, f"the restored sites have other zones: {has_other_zones}"

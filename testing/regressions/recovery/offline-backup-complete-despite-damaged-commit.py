@@ -49,8 +49,7 @@ def reproduce_bug():
     print(result.stdout, result.stderr)
     if result.returncode != 0 or not (report := json.loads(result.stdout))["is_complete"]:
         return False, "the backup is not reported as complete"
-    new_cluster = Cluster("new")
-    new_cluster.restore_backup(cluster, "--assume-no-later-revocations").check_returncode()
+    new_cluster = cluster.restore_backup()
     status = new_cluster.get_robot_statuses()["amr-1"]
     return status != "revoked", (
         f"is_complete is true with {report['decision_count']} of {expected_count} acknowledged "

@@ -40,13 +40,9 @@ def reproduce_bug():
     bundle_file = Path("fleet/trust-bundle.toml")
     wait_until(lambda: not bundle_file.exists(), "the move of the trust bundle", 600, 0.01)
     kill_process(process)
-    exit_code, statuses = fleet.run_playbook("recover.yml"), fleet.get_robot_statuses()
+    exit_code, statuses = fleet.run_playbook("recover.yml"), fleet.confirm_robots()
     if exit_code != 0 or statuses != {"amr-1": "active"}:
         return True, f"a run that resumes after the data was moved restores {statuses}"
-
-    exit_code = fleet.run_playbook("recover.yml", "-e", "qlease_confirm_robots=true")
-    if exit_code == 0 or "restored robots as active" not in fleet.describe_first_failure():
-        return True, "recover.yml accepts qlease_confirm_robots=true after a restore as active"
 
     for host in (2, 5):
         fleet.run_on_host(host, "cp /var/lib/qlease/lost-*/trust-bundle.toml /etc/qlease")

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """Usage: recover-counts-damaged-directory.py PATH_TO_QLEASE [--control]. The control damages no file."""
 
-from pathlib import Path
-
 from recovery_harness import IS_CONTROL, Fleet, run_reproduction
 
 DAMAGE_SCRIPT = """systemctl stop qlease-replica
@@ -16,10 +14,9 @@ def reproduce_bug():
     if not IS_CONTROL:
         fleet.run_on_host(2, DAMAGE_SCRIPT)
     assert fleet.run_playbook("recover.yml") == 0, fleet.describe_first_failure()
-    statuses = fleet.get_robot_statuses()
-    lists = [path.read_text() for path in Path("fleet").glob("lost-*/unconfirmed-*.txt")]
-    expected = ({"amr-1": "active"}, []) if IS_CONTROL else ({"amr-1": "revoked"}, ["amr-1\n"])
-    return (statuses, lists) != expected, f"recover.yml restores {statuses} and lists {lists}"
+    assert fleet.confirm_robots() == {"amr-1": "active"}
+    is_complete = "includes every acknowledged decision" in fleet.playbook_log.read_text()
+    return is_complete != IS_CONTROL, f"recover.yml reports a complete backup: {is_complete}"
 
 
 run_reproduction(reproduce_bug)

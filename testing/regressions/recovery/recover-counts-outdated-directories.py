@@ -26,8 +26,9 @@ def reproduce_bug() -> tuple[bool, str]:
         fleet.run_on_host(host, f"cp -a /var/old {DATA_DIRECTORY}")
     exit_code = fleet.run_playbook("recover.yml", "-e", '{"qlease_backup_files":["last.archive"]}')
     assert exit_code == 0, fleet.describe_first_failure()
-    statuses = fleet.get_robot_statuses()
-    return statuses["amr-1"] == "active", f"the recovered robots are {statuses}"
+    assert "active" not in fleet.get_robot_statuses().values()
+    is_complete = "includes every acknowledged decision" in fleet.playbook_log.read_text()
+    return is_complete != IS_CONTROL, f"recover.yml reports a complete backup: {is_complete}"
 
 
 run_reproduction(reproduce_bug)

@@ -22,7 +22,7 @@ def reproduce_bug():
     failure = fleet.describe_first_failure()
     if exit_codes != [0]:
         exit_codes.append(fleet.run_playbook("recover.yml"))
-    statuses = fleet.get_robot_statuses()
+    statuses = fleet.confirm_robots()
     return statuses != {
         "amr-1": "active"
     }, f"runs of recover.yml exit with {exit_codes} and restore {statuses}. {failure}"

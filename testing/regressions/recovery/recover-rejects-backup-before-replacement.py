@@ -22,6 +22,7 @@ def reproduce_bug():
     fleet.delete_data_directories([4, 5, 6, 7])
     exit_code = fleet.run_playbook(
         "recover.yml",
+        "--extra-vars=qlease_assume_no_later_revocations=true",
         "-e",
         json.dumps({"qlease_backup_files": [os.path.abspath("nightly.archive")]}),
     )

@@ -22,7 +22,7 @@ def reproduce_bug():
     fleet.revoke_robot("amr-1")
     fleet.enrol_robot("amr-2")
     fleet.delete_data_directories([4, 5, 6, 7])
-    exit_code = fleet.run_playbook("recover.yml")
+    exit_code = fleet.run_playbook("recover.yml", "-e", "qlease_assume_no_later_revocations=true")
     statuses = fleet.get_robot_statuses()
     claims_completeness = "includes every acknowledged decision" in fleet.playbook_log.read_text()
     is_bug = statuses.get("amr-1") == "active" or (exit_code == 0 and "amr-2" not in statuses)

@@ -29,7 +29,7 @@ def reproduce_bug():
         # The operator installs the package by hand, and tries again.
         fleet.install_package(5)
         exit_codes.append(fleet.run_playbook("recover.yml"))
-    statuses, ready_count = fleet.get_robot_statuses(), fleet.get_status().get("ready_count")
+    statuses, ready_count = fleet.confirm_robots(), fleet.get_status().get("ready_count")
     return lacks_package or exit_codes[-1] != 0 or ready_count != 4 or statuses != {
         "amr-1": "active"
     }, (

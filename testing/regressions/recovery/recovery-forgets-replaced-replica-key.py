@@ -24,10 +24,7 @@ def reproduce_bug():
     if not IS_CONTROL:
         cluster.run_client("backup", "create", "--out=backup.archive")
         cluster.stop_servers()
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", "--backup-trust-bundle", old_cluster.bundle_file
-        )
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
     exit_codes = []
 
     def has_final_result():

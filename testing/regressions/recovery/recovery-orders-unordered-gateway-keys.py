@@ -38,10 +38,7 @@ def reproduce_bug() -> tuple[bool, str]:
     if not IS_CONTROL:
         old_cluster.run_client("backup", "create", "--out=backup.archive")
         old_cluster.stop_servers()
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", f"--backup-trust-bundle={old_cluster.bundle_file}"
-        )
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
         shutil.copy(cluster.bundle_file, old_cluster.bundle_file)
     shutil.move(f"{directories[max(directories)]}/gateway.key", "old/gateway/gateway.key")
     start_process("gateway.log", QLEASE, "gateway", "--config=old/gateway/gateway.toml")

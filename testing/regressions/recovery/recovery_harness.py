@@ -292,17 +292,10 @@ class Cluster(Operator):
         for process in filter(None, [*self.replicas, self.gateway]):
             kill_process(process)
 
-    def restore_backup(self, old_cluster, *options):
-        return self.run_client(
-            "backup",
-            "restore",
-            "backup.archive",
-            "--trust-bundle",
-            old_cluster.bundle_file,
-            "--yes",
-            *options,
-            check=False,
-        )
+    def restore_backup(self):
+        """Return a new cluster from this one's backup.archive, with its active robots."""
+        options = "--backup", "backup.archive", "--backup-trust-bundle", self.bundle_file
+        return Cluster("new", *options, "--assume-no-later-revocations")
 
 
 class Fleet(Operator):
@@ -466,7 +459,7 @@ class Fleet(Operator):
                 f"{self.package_checksum} {config_file.read_text().rstrip()}"
             ),
             "time_servers": [],
-            "peer_protocol": int(re.search(r"qlease_peer_protocol: (\d+)", variables)[1]),
+            "radio_protocol": int(re.search(r"qlease_radio_protocol: (\d+)", variables)[1]),
         }
         self.run_on_host(
             host, f"cat >/etc/ansible/facts.d/qlease_{service}.fact", input=json.dumps(facts)
@@ -561,6 +554,13 @@ class Fleet(Operator):
         exit_code = self.start_playbook(name, *options).wait(800)
         print(f"{name} exited with {exit_code}. {self.describe_first_failure()}", flush=True)
         return exit_code
+
+    def confirm_robots(self):
+        """Reinstate the robots that recover.yml has listed, and return all statuses."""
+        assert "active" not in self.get_robot_statuses().values(), "a robot was restored as active"
+        id_file = f"fleet/lost-{self.cluster_id}/unconfirmed-robots.txt"
+        self.run_client("robot", "reinstate", "--ids-from", id_file, "--reason=reviewed", "--yes")
+        return self.get_robot_statuses()
 
     def describe_first_failure(self):
         log = self.playbook_log.read_text()

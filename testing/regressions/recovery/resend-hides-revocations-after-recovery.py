@@ -41,10 +41,7 @@ def reproduce_bug():
             "--data-dir",
             *directories,
         )
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", "--backup-trust-bundle", old_cluster.bundle_file
-        )
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
     listing = cluster.run_client("decision", "pending", check=False)
     result = cluster.run_client("decision", "resend", "--yes", check=False)
     status = cluster.get_robot_statuses()["amr-1"]

@@ -1,6 +1,5 @@
 #!/usr/bin/env python3
-# expected-failure
-"""Restores a released ID, and a robot that was moved while revoked. Both vehicles must stay paused.
+"""Restores a retired robot, a released ID, and a robot that was moved while revoked. Their vehicles must stay paused.
 
 The control keeps the old cluster. Needs mosquitto and paho-mqtt.
 """
@@ -29,23 +28,21 @@ def reproduce_bug():
     cluster = old_cluster = Cluster("old")
     cluster.create_site()
     cluster.run_client("site", "create", "south", "--zone=dock", "--yes")
-    for robot_id in ("revoked-1", "released-1", "moved-1"):
+    for robot_id in ("revoked-1", "retired-1", "released-1", "moved-1"):
         cluster.enrol_robot(
             robot_id,
             "--label=vda5050.manufacturer=acme",
             f"--label=vda5050.serial_number={robot_id}",
         )
         cluster.revoke_robot(robot_id)
+    cluster.run_client("robot", "retire", "retired-1", "--reason=compromised", "--yes")
     for action in ("retire", "release"):
         cluster.run_client("robot", action, "released-1", "--reason=compromised", "--yes")
     cluster.run_client("robot", "move", "moved-1", "--to-site=south", "--to-zone=dock", "--yes")
     if not IS_CONTROL:
         cluster.run_client("backup", "create", "--out=backup.archive")
         cluster.stop_servers()
-        cluster = Cluster(
-            "new", "--backup", "backup.archive", "--backup-trust-bundle", old_cluster.bundle_file
-        )
-        cluster.restore_backup(old_cluster, "--assume-no-later-revocations").check_returncode()
+        cluster = old_cluster.restore_backup()
 
     Path("mosquitto.conf").write_text("listener 1883 127.0.0.1\nallow_anonymous true\n")
     start_process(
@@ -83,7 +80,7 @@ def reproduce_bug():
         env=environment,
     )
     wait_until(lambda: "revoked-1" in paused_ids, "the pause of the revoked vehicle")
-    is_paused = poll_until(lambda: {"released-1", "moved-1"} <= paused_ids, 15)
+    is_paused = poll_until(lambda: {"retired-1", "released-1", "moved-1"} <= paused_ids, 15)
     return (
         not is_paused,
         f"with the robots {cluster.get_robot_statuses()}, the bridge sent startPause to "

@@ -31,8 +31,7 @@ def reproduce_bug():
         "qlease agent join amr-1 --token-file /run/north.token; systemctl start qlease-agent",
     )
     Path("robots.ini").write_text(f"[robots]\n{NETWORK}.{ROBOT_HOST}\n")
-    # As in .ci/check-playbook, a gateway without this file counts as one with the peer protocol of
-    # version 0.2.
+    # A gateway without this file counts as one with another radio protocol.
     for host in fleet.gateway_hosts:
         fleet.run_on_host(host, "rm /etc/ansible/facts.d/qlease_gateway.fact")
     if not IS_CONTROL:
@@ -48,7 +47,7 @@ def reproduce_bug():
     return is_agent_upgraded != is_gateway_upgraded, (
         f"deploy.yml exits with {exit_code}; {fleet.count_ready_gateways()} of 2 gateways run; "
         "the agent was upgraded: "
-        f"{is_agent_upgraded}; a running gateway was upgraded to its peer protocol: "
+        f"{is_agent_upgraded}; a running gateway was upgraded to its radio protocol: "
         f"{is_gateway_upgraded}"
     )
 

@@ -4,13 +4,15 @@
 //! checkpoint with the signatures of a quorum, which authenticates the whole hash chain before it.
 //! `docs/protocol/archives.md` specifies the format.
 
+mod comparison;
 mod export;
 mod final_block;
 mod format;
 mod offline;
 mod reader;
-mod removals;
 mod replay;
+mod restore;
+mod state_export;
 mod writer;
 
 use std::fs::File;
@@ -22,9 +24,10 @@ use qlease_core::codec::DecodeError;
 use qlease_core::{Epoch, VerifyError};
 use qlease_registry::{AuditError, GenesisError, LogHead, ReceiptError};
 
+pub use self::comparison::BackupDifference;
 pub use self::offline::{DirectoryReport, OfflineBackup, SurvivingLog, create_offline_backup};
-pub use self::removals::{LastEnrolment, Removal, RemovalHistory};
-pub use self::replay::{VerifiedArchive, verify_archive};
+pub use self::replay::{ArchiveSummary, EntryVisitor, VerifiedArchive, verify_archive};
+pub use self::restore::{RestoreFile, RestoreHeader, RestoredState, restore_archive};
 use crate::ClientError;
 
 /// What to write.
@@ -32,7 +35,7 @@ use crate::ClientError;
 pub struct ExportOptions {
     /// Replaced atomically, once the new part is verified.
     pub output_file: PathBuf,
-    /// The part to continue. Without it, the new part starts at the genesis state.
+    /// The part to continue. Without it, the new part starts where the log does.
     pub previous_file: Option<PathBuf>,
     /// Whether to keep the operators' signatures even where the log hash does not need them.
     pub keeps_signatures: bool,
@@ -107,6 +110,14 @@ pub enum ArchiveError {
     EpochGap { expected: Epoch, actual: Epoch },
     #[error("log does not continue the previous part, which has another cluster or history")]
     UnrelatedPart,
+    #[error("part has a whole state, so it starts a backup and cannot continue one")]
+    MisplacedState,
+    #[error("backup has no decision in common with this cluster")]
+    UnrelatedBackup,
+    #[error("replay gives another state than the file names; use the release that wrote it")]
+    StateMismatch,
+    #[error("invalid signatures of the state: {0}")]
+    StateCertificate(VerifyError),
     #[error("log ends at decision {actual}, but the previous part already has {expected_min}")]
     OutdatedLog { expected_min: u64, actual: u64 },
     #[error("previous part {path}: {cause}")]

@@ -1,17 +1,42 @@
-//! The trust bundles of earlier epochs.
+//! The trust bundles of earlier epochs, and the clusters before this one.
 
 use qlease_core::{Epoch, TrustBundle};
+use qlease_registry::{Lineage, Query, QueryResult};
 
+use crate::read::read_result;
 use crate::transport::fetch_epoch_changes;
 use crate::{Client, ClientError};
 
 impl Client {
+    /// Returns where the cluster's log comes from.
+    pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
+        // Only a restored cluster has the genesis state of another.
+        if self.get_genesis().await?.trust_bundle.cluster == self.get_trust_bundle().cluster {
+            return Ok(Lineage::default());
+        }
+        read_result!(self, Query::Lineage, QueryResult::Lineage(lineage) => lineage)
+    }
+
+    /// Returns the sequence before the first entry that the cluster stores.
+    pub async fn get_start_sequence(&self) -> Result<u64, ClientError> {
+        let start = self.get_lineage().await?.log_start;
+        Ok(start.map_or(0, |start| start.head.sequence))
+    }
+
+    /// Returns the bundle of the cluster's first epoch.
+    pub(crate) async fn get_first_bundle(&self) -> Result<TrustBundle, ClientError> {
+        Ok(match self.get_lineage().await?.restores.pop() {
+            Some(restore) => restore.trust_bundle,
+            None => self.get_genesis().await?.trust_bundle,
+        })
+    }
+
     /// Lists the verified trust bundles from the first epoch up to `last_epoch`.
     pub async fn list_trust_bundles(
         &self,
         last_epoch: Epoch,
     ) -> Result<Vec<TrustBundle>, ClientError> {
-        let mut bundles = vec![self.get_genesis().await?.trust_bundle];
+        let mut bundles = vec![self.get_first_bundle().await?];
         while let Some(bundle) = bundles.last().filter(|bundle| bundle.epoch < last_epoch) {
             let changes = fetch_epoch_changes(&self.transport, bundle, self.timeout).await;
             let changes = changes.map_err(ClientError::NoQuorum)?;

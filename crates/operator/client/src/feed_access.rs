@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, ReplicaId, SiteId};
 use qlease_registry::{
-    GatewayKey, GatewayKeyRecord, Genesis, Query, QueryResult, Registry, Request, Response,
-    RulesVersion, SiteSummary,
+    GatewayKey, GatewayKeyRecord, Genesis, Query, QueryResult, Request, Response, RulesVersion,
+    SiteSummary,
 };
 use serde::Serialize;
 
@@ -44,7 +44,7 @@ pub struct GatewayKeyView {
     pub name: String,
     /// The audit log sequence of the decision that added the key.
     pub sequence: u64,
-    /// Orders the keys of one gateway that a recovery copied, which all have the sequence 0.
+    /// Orders the keys of one gateway that the recovery of release 0.4.0 copied, which all have the sequence 0.
     #[serde(skip)]
     genesis_index: Option<usize>,
     /// The key's fingerprint.
@@ -220,27 +220,9 @@ impl FeedAccess {
     }
 }
 
-/// Lists the gateway keys of `backup` for the genesis state of its recovery, oldest first. Keys of one
-/// gateway whose order is unknown are repeated in reverse, so [`find_genesis_index`] is equal for them.
-pub(crate) fn list_genesis_keys(backup: &Registry) -> Vec<GatewayKey> {
-    let mut groups: BTreeMap<_, Vec<GatewayKey>> = BTreeMap::new();
-    for GatewayKeyRecord { key, sequence } in backup.gateway_keys().iter_records() {
-        let index = find_genesis_index(backup.get_genesis(), key.fingerprint);
-        let group = groups.entry((sequence, index, key.site_id, &key.name));
-        group.or_default().push(key.clone());
-    }
-    let mut keys = Vec::new();
-    for group in groups.into_values() {
-        keys.extend_from_slice(&group);
-        if group.len() > 1 {
-            keys.extend(group.into_iter().rev());
-        }
-    }
-    keys
-}
-
-/// Returns the midpoint of the key's first and last index in the result of [`list_genesis_keys`]. The
-/// genesis state of a recovery has that list from rules version 4. No other genesis state has sites.
+/// Returns the midpoint of the key's first and last index in `genesis`. The recovery of release 0.4.0
+/// listed the keys there oldest first, and repeated those of unknown order in reverse. No other
+/// genesis state has sites.
 fn find_genesis_index(genesis: &Genesis, fingerprint: Digest) -> Option<usize> {
     let is_match = |key: &GatewayKey| key.fingerprint == fingerprint;
     let first_index = genesis.gateway_keys.iter().position(is_match)?;

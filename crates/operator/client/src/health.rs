@@ -23,7 +23,7 @@ use crate::transport::{CallEvent, Lane, sanitize_text};
 /// The least time for which a server is awaited, unless the client's timeout is shorter.
 pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
-const AUDIT_GAP_PROBLEM: &str = "the replica attests, but no replica that answers has verified a complete audit log; if this lasts with all replicas running, an entry is lost: run `qlease robot export`, and import the robots into a new cluster";
+const AUDIT_GAP_PROBLEM: &str = "the replica attests, but no replica that answers has verified a complete audit log; if this lasts with all replicas running, an entry is lost: run `qlease backup create --without-log`, and restore that backup";
 
 /// What the client observed of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]

@@ -32,12 +32,18 @@ impl Client {
                 .range(1..)
                 .rev()
                 .take(CONCURRENT_READ_COUNT_MAX.min(read_count_max));
-            let reads = Vec::from_iter(newest.map(|(sequence, _)| self.read_log_entry(*sequence)));
+            let reads = Vec::from_iter(newest.map(|(&sequence, _)| async move {
+                Ok::<_, ClientError>((sequence, self.find_log_entry(sequence).await?))
+            }));
             if reads.is_empty() {
                 return Ok(None);
             }
             read_count_max -= reads.len();
-            for entry in try_join_all(reads).await? {
+            for (sequence, entry) in try_join_all(reads).await? {
+                let Some(entry) = entry else {
+                    cursors.remove(&sequence);
+                    continue;
+                };
                 let (changes, record) = (
                     entry.signed.decision.command.get_robot_changes(),
                     &entry.record,

@@ -1,9 +1,8 @@
-//! Bulk enrolment: CSV import and export, and restoring the robots of a backup.
+//! Bulk enrolment: CSV import and export.
 
 mod csv_reader;
 mod csv_writer;
 mod import;
-mod restore;
 mod retired_keys;
 
 use std::collections::BTreeMap;
@@ -21,12 +20,6 @@ pub(crate) use self::csv_reader::{
 pub(crate) use self::csv_writer::{AUDIT_HEADER, INVENTORY_HEADER};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
-pub(crate) use self::restore::UNCONFIRMED_REASON_SUFFIX;
-pub use self::restore::{
-    ActiveRobots, Conflict, Omission, RemovalPlan, RestoreDetector, RestoreError, RestoreHistory,
-    RestorePlan, copy_configuration, format_restore_reason, is_restore_reason,
-};
-pub(crate) use self::restore::{parse_source_cluster, parse_source_position};
 use crate::{InputError, SiteDirectory};
 
 /// The content of a CSV file.

@@ -103,9 +103,16 @@ impl Client {
     }
 
     pub(crate) async fn read_log_entry(&self, sequence: u64) -> Result<LogEntry, ClientError> {
+        (self.find_log_entry(sequence).await?).ok_or(ClientError::LogUnavailable(sequence))
+    }
+
+    /// Returns `None` if the cluster was restored from a state that follows the entry.
+    pub(crate) async fn find_log_entry(
+        &self,
+        sequence: u64,
+    ) -> Result<Option<LogEntry>, ClientError> {
         let page = LogReader::new(self, sequence, sequence).read_page().await?;
-        page.and_then(|mut entries| entries.pop())
-            .ok_or(ClientError::LogUnavailable(sequence))
+        Ok(page.and_then(|mut entries| entries.pop()))
     }
 
     /// Describes the decisions from `first_sequence` to `last_sequence`, which must not exceed that
@@ -134,7 +141,14 @@ impl Client {
     }
 }
 
-/// Reads a range of the log in verified pages.
+/// An answer to a request for entries.
+enum Page {
+    Entries(Vec<LogEntry>),
+    /// The log has only the entries after this sequence.
+    LogStart(u64),
+}
+
+/// Reads a range of the log in verified pages. It omits the sequences before the log's start.
 pub(crate) struct LogReader<'a> {
     client: &'a Client,
     next_sequence: u64,
@@ -169,16 +183,19 @@ impl<'a> LogReader<'a> {
 
     /// Returns the next entries, or `None` at the end of the range.
     pub(crate) async fn read_page(&mut self) -> Result<Option<Vec<LogEntry>>, ClientError> {
-        if self.next_sequence > self.last_sequence {
-            return Ok(None);
+        while self.next_sequence <= self.last_sequence {
+            match self.fetch_verified_page().await? {
+                Page::Entries(entries) => {
+                    self.next_sequence += entries.len() as u64;
+                    return Ok(Some(entries));
+                }
+                Page::LogStart(sequence) => self.next_sequence = sequence + 1,
+            }
         }
-        let (replica_id, entries) = self.fetch_verified_page().await?;
-        self.client.transport.set_log_source(replica_id);
-        self.next_sequence += entries.len() as u64;
-        Ok(Some(entries))
+        Ok(None)
     }
 
-    async fn fetch_verified_page(&self) -> Result<(ReplicaId, Vec<LogEntry>), ClientError> {
+    async fn fetch_verified_page(&self) -> Result<Page, ClientError> {
         let mut sources = self.client.transport.list_log_sources().into_iter();
         let (mut attempts, mut pending_ids) = (FuturesUnordered::new(), Vec::new());
         let start_time = Instant::now();
@@ -193,11 +210,20 @@ impl<'a> LogReader<'a> {
                     attempts.push(async move { (replica_id, self.fetch_page(replica_id).await) });
                 }
             }
-            let (replica_id, entries) = tokio::select! {
+            let (replica_id, page) = tokio::select! {
                 Some(attempt) = attempts.next() => attempt,
                 () = sleep_until(hedge_time) => continue,
             };
             pending_ids.retain(|&id| id != replica_id);
+            let entries = match page {
+                Page::Entries(entries) => entries,
+                Page::LogStart(_) => match self.client.get_start_sequence().await? {
+                    sequence if sequence >= self.next_sequence => {
+                        return Ok(Page::LogStart(sequence));
+                    }
+                    _ => continue,
+                },
+            };
             if let Some(last) = entries.last()
                 && self.is_requested_chain(&entries)
                 && (self.verified_head == Some(LogHead::from(&last.record))
@@ -208,7 +234,8 @@ impl<'a> LogReader<'a> {
                         .as_ref()
                         == Some(&last.record))
             {
-                return Ok((replica_id, entries));
+                self.client.transport.set_log_source(replica_id);
+                return Ok(Page::Entries(entries));
             }
         }
         Err(ClientError::LogUnavailable(self.next_sequence))
@@ -228,7 +255,7 @@ impl<'a> LogReader<'a> {
     }
 
     /// Returns the unverified entries that one replica sends, or none after the timeout.
-    async fn fetch_page(&self, replica_id: ReplicaId) -> Vec<LogEntry> {
+    async fn fetch_page(&self, replica_id: ReplicaId) -> Page {
         let query = Query::LogEntries {
             first_sequence: self.next_sequence,
             last_sequence: self.last_sequence,
@@ -241,16 +268,21 @@ impl<'a> LogReader<'a> {
         while let Ok(event) = call.receive_event().await {
             if let CallEvent::Reply(reply) = event
                 && let Response::Answer(answer) = reply.response
-                && let QueryResult::LogEntries(entries) = answer.result
-                && !entries.is_empty()
             {
-                return entries;
+                match answer.result {
+                    QueryResult::LogEntries(entries) if !entries.is_empty() => {
+                        return Page::Entries(entries);
+                    }
+                    QueryResult::LogStart(sequence) => return Page::LogStart(sequence),
+                    _ => {}
+                }
             }
         }
-        Vec::new()
+        Page::Entries(Vec::new())
     }
 
     fn is_requested_chain(&self, entries: &[LogEntry]) -> bool {
+        let cluster_id = self.client.get_trust_bundle().cluster;
         let is_linked = |pair: &[LogEntry]| {
             pair[1]
                 .verify_successor(&LogHead::from(&pair[0].record))
@@ -261,6 +293,7 @@ impl<'a> LogReader<'a> {
         }) && entries
             .last()
             .is_some_and(|last| last.record.sequence <= self.last_sequence)
+            && entries.iter().all(|entry| entry.is_storable_in(cluster_id))
             && entries.windows(2).all(is_linked)
     }
 }

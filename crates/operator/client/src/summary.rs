@@ -149,6 +149,7 @@ impl SiteDirectory {
                     gateway_keys.len()
                 ),
             ),
+            Command::Restore(restore) => ("restore", "cluster".into(), describe_restore(restore)),
             Command::RetireRobotKeys(key_hashes) => (
                 "retire_robot_keys",
                 "cluster".into(),
@@ -371,6 +372,19 @@ impl SiteDirectory {
             }
         }
     }
+}
+
+fn describe_restore(restore: &qlease_registry::Restore) -> String {
+    let operators = restore
+        .operators
+        .iter()
+        .flat_map(|(operators, _)| operators);
+    let names = operators.map(|operator| format!("; administrator {}", operator.name));
+    format!(
+        "cluster {}{}",
+        restore.trust_bundle.cluster,
+        String::from_iter(names)
+    )
 }
 
 fn format_zones(names: &[String]) -> String {

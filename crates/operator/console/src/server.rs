@@ -102,7 +102,6 @@ impl Console {
             pending_errors,
             feed_warnings,
             disks,
-            restore_detector: Default::default(),
         });
         let router = create_router(state, token.clone(), proxy);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));

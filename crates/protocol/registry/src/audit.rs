@@ -4,12 +4,14 @@
 //! log before it, and no commit certificate has to be kept for audit. From rules version 3 on, the
 //! chain covers only a hash of each decision's signatures, so that a backup can omit them.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, Epoch, WallTime};
+use qlease_core::{ClusterId, Digest, Epoch, Height, Signature, WallTime};
 
 use crate::{
-    BlockExecutor, Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, Outcome,
-    Registry, Rejection, Role, SignedDecision,
+    BlockExecutor, Command, DecisionRecord, EntryError, Genesis, GenesisError, LogHead, LogOrigin,
+    Outcome, RecordChange, Registry, Rejection, RestoreOptions, Role, SignedDecision, StateRecords,
 };
 
 /// One applied decision.
@@ -44,6 +46,9 @@ impl LogEntry {
     pub fn get_author_name(&self) -> &str {
         if self.signed.decision.is_by_replicas() {
             return "(replicas)";
+        }
+        if self.signed.decision.is_by_restore() {
+            return "(restore)";
         }
         let mut signers = self.signed.approvals.iter().zip(&self.signer_names);
         let author = signers.find(|(approval, _)| approval.signer == self.signed.decision.author);
@@ -86,8 +91,34 @@ impl LogEntry {
 
     /// Returns the hash of the approvals' signatures, if `record.log_hash` covers it in their place.
     pub fn find_signature_hash(&self) -> Option<Digest> {
-        Some(self.signed.compute_signature_hash())
-            .filter(|hash| self.compute_log_hash(Some(*hash)) == self.record.log_hash)
+        let hash =
+            (self.find_omitted_hash()).unwrap_or_else(|| self.signed.compute_signature_hash());
+        Some(hash).filter(|hash| self.compute_log_hash(Some(*hash)) == self.record.log_hash)
+    }
+
+    /// Replaces the signatures by their `hash`, as a backup does. A restored cluster stores its
+    /// inherited entries in this form.
+    pub fn omit_signatures(&mut self, hash: Digest) {
+        for approval in &mut self.signed.approvals {
+            approval.signature = Signature::from_bytes(&hash.0);
+        }
+    }
+
+    /// Returns false after [`Self::omit_signatures`].
+    pub fn has_signatures(&self) -> bool {
+        self.find_omitted_hash().is_none()
+    }
+
+    /// Returns whether a correct replica of `cluster_id` can store the entry in this form. Otherwise a
+    /// faulty one could strip the signatures of a decision without changing the log hash.
+    pub fn is_storable_in(&self, cluster_id: ClusterId) -> bool {
+        self.has_signatures() || self.signed.decision.cluster_id != cluster_id
+    }
+
+    /// No signature is as short as a hash.
+    fn find_omitted_hash(&self) -> Option<Digest> {
+        let signature = &self.signed.approvals.first()?.signature;
+        signature.as_bytes().try_into().ok().map(Digest)
     }
 
     /// Computes the value of `record.log_hash`. A `signature_hash` replaces the signatures.
@@ -147,14 +178,62 @@ pub fn compute_parent_digest(block_digest: Digest, log_hash: Digest) -> Digest {
 #[derive(Debug)]
 pub struct LogVerifier {
     registry: Registry,
+    /// The registry's state records by key, if the caller needs them.
+    records: Option<StateRecords>,
+    /// The height of the last restore.
+    restore_height: Option<Height>,
 }
 
 impl LogVerifier {
     /// Starts at `genesis`.
     pub fn new(genesis: &Genesis) -> Result<Self, GenesisError> {
+        Self::from_origin(&LogOrigin::Genesis(genesis.clone()), false)
+    }
+
+    /// Starts at `origin`. With `keeps_records`, [`Self::into_state`] has the state's records.
+    pub fn from_origin(origin: &LogOrigin, keeps_records: bool) -> Result<Self, GenesisError> {
+        let (registry, records) = origin.create_state()?;
         Ok(Self {
-            registry: Registry::create(genesis)?.0,
+            registry,
+            records: keeps_records.then_some(records),
+            restore_height: None,
         })
+    }
+
+    /// Appends and returns the entries of a restore. `replica_keys` has the fingerprints of every key
+    /// that a replica of the log's cluster has had.
+    pub fn append_restore(
+        &mut self,
+        options: &RestoreOptions,
+        replica_keys: &BTreeSet<Digest>,
+    ) -> Result<Vec<LogEntry>, GenesisError> {
+        let (height, mut entries) = (self.registry.height.next(), Vec::new());
+        for decision in self.registry.plan_restore(options, replica_keys)? {
+            let approvals = Vec::new();
+            let signed = SignedDecision {
+                decision,
+                approvals,
+            };
+            // No replica has checked the creator's clock, so the entries must not advance the log's time.
+            let mut entry = self.execute_block(height, false, |block| {
+                block.execute_decision(&signed, signed.compute_digest(), &Role::Administrator)
+            });
+            if let Some(Outcome::Rejected(error)) = entry
+                .record
+                .outcomes
+                .iter()
+                .find(|outcome| !outcome.is_applied())
+            {
+                return Err((*error).into());
+            }
+            entry.record.log_hash = entry.compute_log_hash(Some(signed.compute_signature_hash()));
+            self.registry.log_head = LogHead::from(&entry.record);
+            entries.push(entry);
+        }
+        // An empty block stores the head with the last entry's hash.
+        let changes = self.registry.begin_block(height).finish().changes;
+        self.store_records(changes);
+        Ok(entries)
     }
 
     /// Verifies and replays the next entry. After an error the verifier must be discarded.
@@ -172,6 +251,11 @@ impl LogVerifier {
     /// Returns the end of the entries so far.
     pub fn get_head(&self) -> LogHead {
         self.registry.log_head
+    }
+
+    /// Returns the state after the entries so far, with the limits of [`Self::into_registry`].
+    pub fn get_registry(&self) -> &Registry {
+        &self.registry
     }
 
     /// Returns whether a block of `epoch` would apply `signed` next, unless it was applied before.
@@ -211,15 +295,18 @@ impl LogVerifier {
                 )
             )
         });
-        let role = self
-            .find_role(&entry.signed, record.epoch, has_signatures)
-            .cloned();
-        let mut block = BlockExecutor::new(&mut self.registry, record.height, is_growth_limited);
-        block.set_time(record.time.map(|time| time.clock_reading));
-        let replayed = role.map(|role| block.execute_decision(&entry.signed, record.digest, &role));
-        block.finish();
-        let replayed =
-            replayed.map_err(|rejection| AuditError::Unauthorized(record.sequence, rejection))?;
+        let role = if entry.signed.decision.is_by_restore() {
+            self.authorize_restore(entry)
+        } else {
+            self.find_role(&entry.signed, record.epoch, has_signatures)
+                .cloned()
+        };
+        let role =
+            role.map_err(|rejection| AuditError::Unauthorized(record.sequence, rejection))?;
+        let replayed = self.execute_block(record.height, is_growth_limited, |block| {
+            block.set_time(record.time.map(|time| time.clock_reading));
+            block.execute_decision(&entry.signed, record.digest, &role)
+        });
 
         let command = &entry.signed.decision.command;
         if matches!(command, Command::Configure { change, .. } if change.changes_epoch()) {
@@ -239,9 +326,48 @@ impl LogVerifier {
         Ok(())
     }
 
-    /// Returns the robots, sites and operators after the last entry. The trust bundle is that of
-    /// genesis, and site versions count decisions instead of blocks.
+    /// The entries of a restore have no approval. They start with a `Restore`, and share its height.
+    fn authorize_restore(&mut self, entry: &LogEntry) -> Result<Role, Rejection> {
+        let height = Some(entry.record.height);
+        if let Command::Restore(restore) = &entry.signed.decision.command
+            && restore.log_start == self.registry.lineage.log_start
+        {
+            self.restore_height = height;
+        } else if self.restore_height != height
+            || matches!(entry.signed.decision.command, Command::Restore(_))
+        {
+            return Err(Rejection::UnknownOperator(entry.signed.decision.author));
+        }
+        Ok(Role::Administrator)
+    }
+
+    fn execute_block(
+        &mut self,
+        height: Height,
+        is_growth_limited: bool,
+        execute_entry: impl FnOnce(&mut BlockExecutor<'_>) -> LogEntry,
+    ) -> LogEntry {
+        let mut block = BlockExecutor::new(&mut self.registry, height, is_growth_limited);
+        let entry = execute_entry(&mut block);
+        let changes = block.finish().changes;
+        self.store_records(changes);
+        entry
+    }
+
+    fn store_records(&mut self, changes: impl IntoIterator<Item = RecordChange>) {
+        if let Some(records) = &mut self.records {
+            records.extend(changes.into_iter().map(|change| (change.key, change.value)));
+        }
+    }
+
+    /// Returns the robots, sites and operators after the last entry. The trust bundle is that of the
+    /// origin or the last restore, and site versions count decisions instead of blocks.
     pub fn into_registry(self) -> Registry {
         self.registry
+    }
+
+    /// Returns the state and its records. They agree only after [`Self::append_restore`].
+    pub fn into_state(self) -> (Registry, StateRecords) {
+        (self.registry, self.records.unwrap_or_default())
     }
 }

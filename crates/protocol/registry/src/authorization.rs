@@ -156,6 +156,7 @@ impl Registry {
             | Command::Configure { .. }
             | Command::ChangeGatewayKeys(_)
             | Command::ResetLimit(_) => author.role == Role::Administrator,
+            Command::Restore(_) => false,
         };
         if !is_permitted {
             return Err(Rejection::NotPermitted(author.name.clone()));

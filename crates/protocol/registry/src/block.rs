@@ -363,6 +363,10 @@ impl<'a> BlockExecutor<'a> {
             Command::GuardRemoval(guard) => self.change_records(|registry| {
                 Ok(registry.removal_guards.add_guard(context.author, guard))
             }),
+            Command::Restore(restore) => self.change_records(|registry| {
+                // A restore checks this first, and a replay of any other such entry has another outcome.
+                (registry.apply_restore(restore)).map_err(|_| EntryError::InvalidReplicaKeys)
+            }),
             Command::RetireSite(site_id) => {
                 self.change_records(|registry| registry.retire_site(*site_id))
             }

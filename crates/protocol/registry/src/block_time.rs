@@ -17,6 +17,11 @@ pub struct BlockTime {
     pub clock_reading: WallTime,
 }
 
+impl BlockTime {
+    /// How far a `clock_reading` can be ahead of the clock of a replica that votes for its block.
+    pub const TOLERANCE: std::time::Duration = std::time::Duration::from_secs(1);
+}
+
 /// A block's height and time. Without a time it encodes as the height alone, as in earlier logs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BlockStamp {

@@ -34,7 +34,7 @@ pub enum Command {
         /// The change.
         change: ConfigurationChange,
     },
-    /// Prevents any further use of robot keys, such as those that a restored backup had retired. A
+    /// Prevents any further use of robot keys. A
     /// robot that holds one of them keeps it. Needs an administrator.
     RetireRobotKeys(Vec<Digest>),
     /// Sets the usage of a growth limit to zero. Needs an administrator.
@@ -58,7 +58,7 @@ pub enum Command {
         /// The `HOST:PORT` addresses at which robots reach its gateways.
         addresses: Vec<String>,
     },
-    /// Prevents the registration of keys, such as those that a restored backup had removed. It
+    /// Prevents the registration of keys, as the restore of releases 0.3 and 0.4 did. It
     /// withdraws a registered gateway key, and is rejected if an operator holds one of the keys.
     /// Needs an administrator.
     RetireAccessKeys {
@@ -85,6 +85,8 @@ pub enum Command {
     RetireReplicaKeys(Vec<Digest>),
     /// Makes a removal of the same author conditional, if that is applied later.
     GuardRemoval(crate::RemovalGuard),
+    /// Continues the log in a new cluster. No operator can submit it.
+    Restore(Box<crate::Restore>),
 }
 
 impl Command {

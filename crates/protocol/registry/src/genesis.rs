@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use qlease_core::bundle::BundleError;
 use qlease_core::codec::create_data_error;
-use qlease_core::{Digest, Height, TrustBundle};
+use qlease_core::{ClusterId, Digest, Height, TrustBundle};
 use serde::{Deserialize, Serialize};
 
 use crate::records::StateRecord;
 use crate::{
     BlockEffects, Configuration, ConfigurationChange, DECISION_ENTRY_COUNT_MAX, EntryError,
     GatewayKey, GatewayKeyChange, LogHead, Operator, Registry, RulesVersion, SiteDefinition,
-    ValidationError,
+    StorageError, ValidationError,
 };
 
 /// The initial state, equal on all replicas. Its hash starts the audit log.
@@ -84,12 +84,29 @@ pub enum GenesisError {
     Validation(#[from] ValidationError),
     #[error(transparent)]
     Entry(#[from] EntryError),
+    #[error("invalid base state: {0}")]
+    BaseState(#[from] StorageError),
+    #[error("cluster ID {0} is that of an earlier cluster in the log")]
+    UsedClusterId(ClusterId),
+    #[error(
+        "a replica has a key of the backup's cluster; generate new keys with `qlease keygen replica`"
+    )]
+    UsedReplicaKey,
 }
 
 impl Genesis {
     /// Computes the log hash before the first decision.
     pub fn compute_hash(&self) -> Digest {
         Digest::compute("qlease/genesis", self)
+    }
+
+    /// Computes the head before the first decision.
+    pub fn compute_head(&self) -> LogHead {
+        LogHead {
+            sequence: 0,
+            log_hash: self.compute_hash(),
+            decision_digest: Digest::ZERO,
+        }
     }
 
     fn create_configuration(&self) -> Result<Configuration, GenesisError> {
@@ -102,19 +119,31 @@ impl Genesis {
             removed_operator_keys: BTreeSet::new(),
             next_attestation_keys: BTreeMap::new(),
         };
-        let additions = self
-            .operators
+        configuration.add_first_operators(&self.operators, self.approval_threshold)?;
+        Ok(configuration)
+    }
+}
+
+impl Configuration {
+    /// Adds `operators` and sets `approval_threshold`, without changing the version.
+    pub(crate) fn add_first_operators(
+        &mut self,
+        operators: &[Operator],
+        approval_threshold: u8,
+    ) -> Result<(), GenesisError> {
+        let version = self.version;
+        let additions = operators
             .iter()
             .cloned()
             .map(ConfigurationChange::AddOperator);
         for change in additions.chain([ConfigurationChange::SetApprovalThreshold(
-            self.approval_threshold,
+            approval_threshold,
         )]) {
             change.validate()?;
-            configuration.apply_change(&change)?;
+            self.apply_change(&change)?;
         }
-        configuration.version = 0;
-        Ok(configuration)
+        self.version = version;
+        Ok(())
     }
 }
 
@@ -124,11 +153,8 @@ impl Registry {
         let mut registry = Self {
             genesis: genesis.clone(),
             height: Height(0),
-            log_head: LogHead {
-                sequence: 0,
-                log_hash: genesis.compute_hash(),
-                decision_digest: Digest::ZERO,
-            },
+            log_head: genesis.compute_head(),
+            lineage: Default::default(),
             log_time: None,
             configuration: genesis.create_configuration()?,
             sites: BTreeMap::new(),

@@ -11,6 +11,7 @@
 mod audit;
 mod authorization;
 mod backlog;
+mod base_state;
 mod block;
 mod block_time;
 mod command;
@@ -34,6 +35,7 @@ mod receipt;
 mod records;
 mod registry;
 mod removal_guard;
+mod restore;
 mod revocations;
 mod robot;
 mod robot_change;
@@ -49,6 +51,9 @@ mod validation;
 pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
 pub use backlog::{BACKLOG_SIZE_MAX, ROBOT_CHANGE_SIZE};
+pub use base_state::{
+    LogOrigin, LogStart, StatePage, StatePageBuilder, StateRecords, StateStatement,
+};
 pub use block::{BlockEffects, BlockExecutor};
 pub use block_time::{BlockStamp, BlockTime};
 pub use command::{Command, ConfigurationChange, RobotAction, RobotChange, SiteDefinition};
@@ -84,6 +89,7 @@ pub use records::{
 };
 pub use registry::Registry;
 pub use removal_guard::RemovalGuard;
+pub use restore::{Lineage, Restore, RestoreOptions, RestoreRecord};
 pub use revocations::{Revocation, Revocations};
 pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
 pub use robot_facts::{FormerSite, RobotDetails, RobotFacts, SiteRelation};

@@ -18,6 +18,7 @@ use crate::{
 #[derive(Debug, Default)]
 pub struct RegistryLoader {
     genesis: Option<Genesis>,
+    lineage: crate::Lineage,
     head: Option<(Height, LogHead)>,
     log_time: Option<WallTime>,
     configuration: Option<Configuration>,
@@ -70,6 +71,9 @@ impl RegistryLoader {
         }
         match record {
             StateRecord::Genesis(genesis) => self.genesis = Some(genesis),
+            StateRecord::Restore(record) => self.lineage.restores.push(record),
+            StateRecord::LogStart(start) => self.lineage.log_start = Some(start),
+            StateRecord::BasePage(..) => {}
             StateRecord::Head(height, log_head) => self.head = Some((height, log_head)),
             StateRecord::TimedHead(height, log_head, time) => {
                 (self.head, self.log_time) = (Some((height, log_head)), Some(time));
@@ -159,7 +163,9 @@ impl RegistryLoader {
             (_, None) => return Err(create_missing_error("gateway key requirement")),
             (_, Some(is_required)) => is_required,
         };
+        (self.lineage.restores).sort_by_key(|record| record.source_head.sequence);
         Ok(Registry {
+            lineage: self.lineage,
             rules_version,
             genesis,
             height,

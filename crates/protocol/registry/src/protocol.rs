@@ -70,6 +70,13 @@ pub enum Request {
         /// The gateway's site.
         site: SiteId,
     },
+    /// The response is `StatePage`. Needs rules version 5.
+    GetStatePage {
+        /// The last decision that the state reflects.
+        sequence: u64,
+        /// The page, from 0.
+        index: u32,
+    },
 }
 
 /// A message from a replica.
@@ -130,6 +137,8 @@ pub enum Response {
     ReceiptBatch(ReceiptBatch),
     /// The site's current map, unless the site is not the caller's.
     SiteMap(Option<qlease_core::site_map::SiteMap>),
+    /// A page of the state. The last one has the replica's signature of a [`StateStatement`](crate::StateStatement).
+    StatePage(crate::StatePage, Option<Signature>),
 }
 
 /// One replica's unverified measurement of its file system.

@@ -81,6 +81,10 @@ pub enum Query {
     RobotDetails(Vec<RobotId>),
     /// A page of the robots that are or were in a site. Needs rules version 5.
     SiteRobots(SiteRobotQuery),
+    /// The restores that led to the cluster, and the start of its log. Needs rules version 5.
+    Lineage,
+    /// The page with this index of the state at which the log starts. Needs rules version 5.
+    BasePage(u32),
 }
 
 /// A result with the state at which a replica computed it.
@@ -137,6 +141,10 @@ pub enum QueryResult {
         robots: Vec<(RobotId, SiteRobot)>,
         next_cursor: Option<RobotId>,
     },
+    Lineage(crate::Lineage),
+    BasePage(crate::StatePage),
+    /// Replaces `LogEntries` if the log starts after `first_sequence`. It has the sequence before the first entry.
+    LogStart(u64),
 }
 
 /// The end of the audit log.

@@ -156,13 +156,25 @@ pub(crate) enum StateRecord {
     RobotFacts(RobotId, crate::RobotFacts),
     /// A guard by its author and its decision, or `None` once it is deleted. Needs rules version 5.
     RemovalGuard(Digest, DecisionDigest, Option<crate::RemovalGuard>),
+    /// A restore in the cluster's lineage.
+    Restore(crate::RestoreRecord),
+    /// Names the base state, if the log starts at one.
+    LogStart(crate::LogStart),
+    /// A page of that state, by index.
+    BasePage(u32, crate::StatePage),
 }
+
+/// Starts the keys of the records that hold or name a base state.
+pub(crate) const BASE_KEY_PREFIX: &[u8] = b"base/";
 
 impl StateRecord {
     pub(crate) fn encode_key(&self) -> Vec<u8> {
         let join = |prefix: &[u8], suffix: &[u8]| [prefix, suffix].concat();
         match self {
             Self::Genesis(_) => b"genesis".to_vec(),
+            Self::Restore(record) => join(b"origin/", &encode_log_key(record.source_head.sequence)),
+            Self::LogStart(_) => join(BASE_KEY_PREFIX, b"start"),
+            Self::BasePage(index, _) => join(BASE_KEY_PREFIX, &index.to_be_bytes()),
             Self::Head(..) | Self::TimedHead(..) => b"head".to_vec(),
             Self::Configuration(_) => b"configuration".to_vec(),
             Self::SiteDefinition(site) => {

@@ -19,6 +19,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Registry {
     pub(crate) genesis: Genesis,
+    pub(crate) lineage: crate::Lineage,
     pub(crate) height: Height,
     pub(crate) log_head: LogHead,
     pub(crate) log_time: Option<WallTime>,
@@ -46,7 +47,7 @@ pub struct Registry {
 }
 
 impl Registry {
-    /// Returns the initial state.
+    /// Returns the initial state of the first cluster in the [`Lineage`](crate::Lineage).
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
     }

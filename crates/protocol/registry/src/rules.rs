@@ -106,6 +106,7 @@ impl Command {
             }
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
             Self::GuardRemoval(_) => RulesVersion::V5,
+            Self::Restore(_) => RulesVersion::V5,
         }
     }
 

@@ -127,9 +127,10 @@ impl LogFilter {
 }
 
 impl LogSearch {
-    /// Returns `None` if `source` lacks an entry.
+    /// Searches the log that follows `start_sequence`. Returns `None` if `source` lacks an entry.
     pub(crate) fn find_matches(
         &self,
+        start_sequence: u64,
         head_sequence: u64,
         source: &dyn RecordSource,
     ) -> Result<Option<LogMatches>, StorageError> {
@@ -143,7 +144,7 @@ impl LogSearch {
             next_sequence: self.last_sequence,
         };
         let (mut rows, mut scanned_size) = (Vec::new(), 0);
-        while matches.next_sequence >= self.first_sequence.max(1)
+        while matches.next_sequence >= self.first_sequence.max(start_sequence + 1)
             && matches.sequences.len() < limit
             && scanned_size < SCANNED_SIZE_MAX
         {
@@ -158,6 +159,9 @@ impl LogSearch {
             }
             scanned_size += row.compute_size();
             matches.next_sequence -= 1;
+        }
+        if matches.next_sequence <= start_sequence {
+            matches.next_sequence = 0;
         }
         Ok(Some(matches))
     }

@@ -103,6 +103,7 @@ impl SignedDecision {
                 validate_addresses(addresses)
             }
             Command::ResetLimit(_)
+            | Command::Restore(_)
             | Command::RetireSite(_)
             | Command::CreateJoinToken(_)
             | Command::RevokeJoinToken(_) => Ok(()),

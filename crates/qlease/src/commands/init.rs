@@ -1,10 +1,12 @@
 //! `qlease init`: creates a cluster. This is an explicit step, so that a replica never takes an
 //! empty disk for a new cluster (R6). Both commands can be repeated.
 
+mod restore;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use qlease_client::inventory::copy_configuration;
+use qlease_client::archive::RestoreFile;
 use qlease_config::file::check_absent;
 use qlease_config::gateway_key::read_gateway_public_file;
 use qlease_config::{
@@ -12,12 +14,12 @@ use qlease_config::{
     read_trust_bundle, write_file, write_trust_bundle,
 };
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{ClusterId, Epoch, Timing, TrustBundle, codec};
-use qlease_registry::{GatewayKey, Genesis, Operator, Registry, Role, RulesVersion};
+use qlease_core::{ClusterId, Digest, Epoch, Timing, TrustBundle, codec};
+use qlease_registry::{GatewayKey, Genesis, LogHead, Operator, Registry, Role, RulesVersion};
 use qlease_replica::keys::FileKeyStore;
 use qlease_replica::{ReplicaError, StoredLog};
 
-use super::client::archive::verify_files;
+use self::restore::{BackupArguments, write_restored_storage};
 use crate::terminal::{print_message, print_note};
 
 /// Sixteen replicas, several hundred administrators and 10,000 gateway keys fit. It must also fit a response.
@@ -46,30 +48,21 @@ pub struct ClusterArguments {
     /// The replica.pub files, in order of replica ID
     #[arg(long = "replica", value_name = "FILE", required = true, num_args = 1..)]
     replica_files: Vec<PathBuf>,
-    /// An administrator's name and operator.pub file
+    /// An administrator's name and operator.pub file; with --backup, these replace all operators
     #[arg(
         long = "admin",
         value_name = "NAME=FILE",
         required_unless_present = "backup_files"
     )]
     administrators: Vec<String>,
-    /// Take the operators, approval threshold, timing, sites and gateway keys from the parts of a backup
-    #[arg(long = "backup", value_name = "FILE", num_args = 1.., requires = "backup_bundle_file")]
-    #[arg(conflicts_with_all = ["administrators", "gateway_files", "approval_threshold", "lease_duration_ms", "renewal_interval_ms"])]
-    backup_files: Vec<PathBuf>,
-    /// A trust bundle of the cluster that wrote the backup
-    #[arg(
-        long = "backup-trust-bundle",
-        value_name = "FILE",
-        requires = "backup_files"
-    )]
-    backup_bundle_file: Option<PathBuf>,
+    #[command(flatten)]
+    backup: BackupArguments,
     /// The gateway.pub files to register at once; `qlease gateway-key add` does so later
     #[arg(long = "gateway", value_name = "FILE", num_args = 1..)]
     gateway_files: Vec<PathBuf>,
-    /// How many administrators must approve a change to replicas or operators
-    #[arg(long, default_value_t = 1)]
-    approval_threshold: u8,
+    /// How many administrators must approve a change to replicas or operators [default: 1, or the backup's]
+    #[arg(long, requires = "administrators")]
+    approval_threshold: Option<u8>,
     /// How long a lease lasts
     #[arg(long, default_value_t = Timing::default().lease_duration_ms)]
     lease_duration_ms: u32,
@@ -89,28 +82,51 @@ pub fn run_command(command: InitCommand) -> anyhow::Result<()> {
 }
 
 fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
-    let mut genesis = assemble_genesis(arguments)?;
-    if let Some(path) = &arguments.backup_bundle_file {
-        let archive = verify_files(&arguments.backup_files, &read_trust_bundle(path)?)?;
-        copy_configuration(&archive.registry, &mut genesis);
+    let genesis = assemble_genesis(arguments)?;
+    let bundle_file = arguments.output_directory.join("trust-bundle.toml");
+    let genesis_file = arguments.output_directory.join("genesis.bin");
+    if !genesis_file.exists() {
+        check_absent(&bundle_file)?;
     }
-    if codec::encode(&genesis).len() > GENESIS_SIZE_MAX {
-        // `backup restore` adds the other zones, in order.
-        for site in &mut genesis.sites {
-            site.zone_names.truncate(1);
-        }
+    let (bundle, hash) = if arguments.backup.is_present() {
+        (arguments.backup).write_genesis_file(
+            &genesis_file,
+            genesis,
+            arguments.approval_threshold,
+        )?
+    } else {
+        write_genesis_file(&genesis_file, genesis)?
+    };
+    if bundle_file.exists() {
+        ensure!(
+            read_trust_bundle(&bundle_file)?.cluster == bundle.cluster,
+            "{} belongs to another cluster and is not overwritten",
+            bundle_file.display()
+        );
+    } else {
+        write_trust_bundle(&bundle_file, &bundle)?;
+        print_message(format_args!("Wrote {}", bundle_file.display()));
     }
+    print_message(format_args!(
+        "Cluster {}, genesis hash {hash}",
+        bundle.cluster
+    ));
+    Ok(())
+}
+
+/// Returns the cluster's bundle and the genesis hash. An existing `genesis_file` must hold an equal state.
+fn write_genesis_file(
+    genesis_file: &Path,
+    mut genesis: Genesis,
+) -> anyhow::Result<(TrustBundle, Digest)> {
     let size = codec::encode(&genesis).len();
     ensure!(
         size <= GENESIS_SIZE_MAX,
-        "the operators, sites and gateway keys take {size} bytes, expected at most {GENESIS_SIZE_MAX}"
+        "the operators and gateway keys take {size} bytes, expected at most {GENESIS_SIZE_MAX}"
     );
-
     Registry::create(&genesis)?;
-    let bundle_file = arguments.output_directory.join("trust-bundle.toml");
-    let genesis_file = arguments.output_directory.join("genesis.bin");
     if genesis_file.exists() {
-        let existing = read_genesis(&genesis_file)?;
+        let existing = read_genesis(genesis_file)?;
         genesis.trust_bundle.cluster = existing.trust_bundle.cluster;
         genesis.rules_version = existing.rules_version;
         ensure!(
@@ -119,26 +135,11 @@ fn create_cluster_files(arguments: &ClusterArguments) -> anyhow::Result<()> {
             genesis_file.display()
         );
     } else {
-        check_absent(&bundle_file)?;
-        write_file(&genesis_file, &codec::encode(&genesis), FileAccess::Public)?;
+        write_file(genesis_file, &codec::encode(&genesis), FileAccess::Public)?;
         print_message(format_args!("Wrote {}", genesis_file.display()));
     }
-    if bundle_file.exists() {
-        ensure!(
-            read_trust_bundle(&bundle_file)?.cluster == genesis.trust_bundle.cluster,
-            "{} belongs to another cluster and is not overwritten",
-            bundle_file.display()
-        );
-    } else {
-        write_trust_bundle(&bundle_file, &genesis.trust_bundle)?;
-        print_message(format_args!("Wrote {}", bundle_file.display()));
-    }
-    print_message(format_args!(
-        "Cluster {}, genesis hash {}",
-        genesis.trust_bundle.cluster,
-        genesis.compute_hash()
-    ));
-    Ok(())
+    let hash = genesis.compute_hash();
+    Ok((genesis.trust_bundle, hash))
 }
 
 fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
@@ -165,7 +166,7 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
             .iter()
             .map(|argument| read_administrator(argument))
             .collect::<Result<_, _>>()?,
-        approval_threshold: arguments.approval_threshold,
+        approval_threshold: arguments.approval_threshold.unwrap_or(1),
         rules_version: RulesVersion::LATEST,
         gateway_keys: read_gateway_keys(&arguments.gateway_files)?,
         sites: Vec::new(),
@@ -198,9 +199,19 @@ fn read_genesis(path: &Path) -> anyhow::Result<Genesis> {
 
 fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result<()> {
     let config = ReplicaConfig::load(config_file)?;
-    let genesis = read_genesis(genesis_file)?;
+    let first_state = FirstState::read_file(genesis_file)?;
+    let (bundle, head, hash) = match &first_state {
+        FirstState::New(genesis) => (
+            &genesis.trust_bundle,
+            genesis.compute_head(),
+            genesis.compute_hash(),
+        ),
+        FirstState::Restored(RestoreFile { header, .. }) => {
+            (&header.options.trust_bundle, header.head, header.state_hash)
+        }
+    };
     ensure!(
-        genesis.trust_bundle == config.read_trust_bundle()?,
+        *bundle == config.read_trust_bundle()?,
         "{} and {} hold different trust bundles",
         genesis_file.display(),
         config.trust_bundle_file.display()
@@ -216,22 +227,48 @@ fn initialize_replica(config_file: &Path, genesis_file: &Path) -> anyhow::Result
         return Ok(());
     }
     // The data precedes the marker, so that a failed or interrupted run can be repeated.
-    match qlease_replica::create_data_directory(&config.data_directory, &genesis) {
-        Err(ReplicaError::DataDirectoryInUse(path)) if holds_unused_genesis(&path, &genesis)? => {}
-        result => result.context("initialization failed; remove the cause and repeat it")?,
+    let directory = &config.data_directory;
+    let result = match &first_state {
+        FirstState::New(genesis) => {
+            qlease_replica::create_data_directory(directory, genesis).map_err(Into::into)
+        }
+        FirstState::Restored(file) => write_restored_storage(directory, file),
+    };
+    if let Err(error) = result
+        && !(matches!(
+            error.downcast_ref(),
+            Some(ReplicaError::DataDirectoryInUse(_))
+        ) && holds_unused_state(directory, head)?)
+    {
+        return Err(error.context("initialization failed; remove the cause and repeat it"));
     }
     key_store.mark_initialized()?;
     print_message(format_args!(
-        "Created {} with genesis hash {}",
-        config.data_directory.display(),
-        genesis.compute_hash()
+        "Created {} with genesis hash {hash}",
+        directory.display()
     ));
     Ok(())
 }
 
-/// Returns whether `data_directory` was created from `genesis`, and no replica has started with it.
-fn holds_unused_genesis(data_directory: &Path, genesis: &Genesis) -> anyhow::Result<bool> {
-    Ok(StoredLog::open(data_directory)?.is_some_and(|log| {
-        log.get_owner().is_none() && log.get_registry().get_genesis() == genesis
-    }))
+/// Returns whether the log in `data_directory` ends at `head`, and no replica has started with it.
+fn holds_unused_state(data_directory: &Path, head: LogHead) -> anyhow::Result<bool> {
+    Ok(StoredLog::open(data_directory)?
+        .is_some_and(|log| log.get_owner().is_none() && log.get_registry().log_head() == head))
+}
+
+/// The content of a genesis file.
+enum FirstState {
+    New(Genesis),
+    Restored(RestoreFile),
+}
+
+impl FirstState {
+    fn read_file(path: &Path) -> anyhow::Result<Self> {
+        Ok(
+            match RestoreFile::open(path).with_context(|| path.display().to_string())? {
+                Some(file) => Self::Restored(file),
+                None => Self::New(read_genesis(path)?),
+            },
+        )
+    }
 }

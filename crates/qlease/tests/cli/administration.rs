@@ -1,4 +1,4 @@
-//! Operators, approvals, key rotation, backup and restore.
+//! Operators, approvals, and key rotation.
 
 use qlease_client::{Client, ClientError};
 use qlease_cluster::Node;
@@ -106,89 +106,6 @@ fn a_proposed_replacement_is_refused_once_it_would_stop_the_cluster() {
     cluster
         .run_command("decision submit proposal")
         .assert_failure(1, "would stop the cluster");
-}
-
-#[test]
-fn a_restore_does_not_reinstate_a_robot_that_was_revoked_after_the_backup() {
-    let source = TestCluster::start();
-    source.import_robots();
-    source.wait_until_success("cluster rotate-keys --yes");
-    source.run_for_json("config validate replica-0/config.toml");
-    source.run_for_json("robot revoke r0 --reason test --yes");
-    source.run_for_json("backup create --out backup");
-    source.run_for_json("robot revoke r1 --reason test --yes");
-    let archive = format!(
-        "{0}/backup --trust-bundle {0}/trust-bundle.toml",
-        source.directory.path().display()
-    );
-    let restore = format!("backup restore {archive} --yes --unconfirmed-out ids.txt");
-    source
-        .run_command(&restore)
-        .assert_failure(1, "needs a new cluster");
-    let _source_directory = { source }.directory;
-
-    let target = TestCluster::start();
-    assert_eq!(
-        target.run_for_json(&format!("audit verify {archive}"))["robot_count"],
-        4
-    );
-    target
-        .run_command(&format!("backup restore {archive} --yes"))
-        .assert_failure(2, "--assume-no-later-revocations");
-    assert_eq!(target.run_for_json(&restore)["unconfirmed_count"], 3);
-    assert_eq!(target.list_ids("--status active"), "");
-
-    let unconfirmed_ids = std::fs::read_to_string(target.directory.path().join("ids.txt")).unwrap();
-    target.write_file("ids.txt", &unconfirmed_ids.replace("r1\n", ""));
-    target.run_for_json("robot reinstate --ids-from ids.txt --reason reviewed --yes");
-    assert_eq!(
-        target.list_ids("--status active --site north --zone dock"),
-        "r2 r3"
-    );
-}
-
-#[test]
-fn a_restore_keeps_each_revocation_and_refuses_a_removed_administrator() {
-    let source = TestCluster::start();
-    source.import_robots();
-    source.create_operator_files("eva");
-    let source_path = source.directory.path().display().to_string();
-    let addition = format!(
-        "operator add eva --public-key {source_path}/eva/operator.pub --role administrator --yes"
-    );
-    source.run_for_json(&addition);
-    source.run_for_json("operator remove eva --reason lost --yes");
-    source.run_for_json("robot revoke r0 --reason stolen --yes");
-    source.run_for_json("robot revoke r0 r1 --reason firmware --yes");
-    source.create_operator_files("ben");
-    source
-        .run_for_json("operator add ben --public-key ben/operator.pub --role administrator --yes");
-    source.run_for_json("operator set-threshold 2 --yes");
-    source.run_for_json("backup create --out backup");
-    let _source_directory = { source }.directory;
-
-    let target = TestCluster::start();
-    target.run_for_json(&addition);
-    let restore = format!(
-        "backup restore {source_path}/backup --trust-bundle {source_path}/trust-bundle.toml --yes --assume-no-later-revocations"
-    );
-    target
-        .run_command(&restore)
-        .assert_failure(1, "qlease operator remove eva");
-    assert_eq!(target.list_ids("--status revoked"), "");
-    target.run_for_json("operator remove eva --reason lost --yes");
-    target
-        .run_command(&restore)
-        .assert_failure(1, "set-threshold 2");
-    target.run_for_json(&format!(
-        "operator add ben --public-key {source_path}/ben/operator.pub --role administrator --yes"
-    ));
-    target.run_for_json("operator set-threshold 2 --yes");
-    target.run_command(&restore).assert_success();
-    target
-        .run_command("robot reinstate r0 --reason patched --yes")
-        .assert_failure(3, "stolen [restored");
-    assert_eq!(target.list_ids("--status revoked"), "r0 r1");
 }
 
 #[test]

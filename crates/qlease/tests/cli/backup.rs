@@ -48,14 +48,7 @@ fn surviving_directories_extend_a_backup_by_the_later_revocations() {
         .run_command("backup verify first third")
         .assert_failure(1, "third: a part before this one is missing");
 
-    let old_directory = { cluster }.directory;
-    let (path, cluster) = (
-        old_directory.path().display(),
-        TestCluster::start_without_site(),
-    );
-    cluster.run_for_json(&format!(
-        "backup restore {path}/first {path}/second {path}/third --trust-bundle {path}/trust-bundle.toml --assume-no-later-revocations --yes"
-    ));
+    let cluster = cluster.restore_backup("first second third");
     assert_eq!(cluster.list_ids("--status revoked"), "r0 r1");
     assert_eq!(cluster.list_ids("--status active"), "r2 r3");
 }

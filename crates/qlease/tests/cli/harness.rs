@@ -118,6 +118,63 @@ impl TestCluster {
         }
     }
 
+    /// Stops the servers, and moves the replicas' files and the trust bundle aside to `old-NAME`. It
+    /// then generates keys for the replicas of a new cluster.
+    pub(crate) fn discard_replicas(self) -> TempDir {
+        let directory = { self }.directory;
+        let names = (0..7).map(|index| format!("replica-{index}"));
+        for name in names.clone().chain(["trust-bundle.toml".into()]) {
+            let path = directory.path();
+            std::fs::rename(path.join(&name), path.join(format!("old-{name}"))).unwrap();
+        }
+        for name in names {
+            run_qlease(
+                directory.path(),
+                &format!("keygen replica --out-dir {name}"),
+            )
+            .assert_success();
+        }
+        directory
+    }
+
+    /// Starts the cluster whose files `init cluster` has written to a result of [`Self::discard_replicas`].
+    pub(crate) fn start_from_genesis(directory: TempDir) -> Self {
+        let lock = acquire_cluster_lock();
+        let spec = ClusterSpec::new(PROGRAM, vec!["north".into()]);
+        let nodes = LocalCluster::open(directory.path(), spec).unwrap();
+        nodes.write_operator_config().unwrap();
+        for index in 0..7 {
+            let config = format!(
+                "id = {index}\nlisten_address = '127.0.0.1:1'\nreplica_addresses = {:?}\ndata_directory = 'data'\n\
+                 trust_bundle_file = '../trust-bundle.toml'\nidentity_key_file = 'identity.key'\nattestation_key_file = 'attestation.key'",
+                Vec::from_iter((1..=7).map(|port| format!("127.0.0.1:{port}")))
+            );
+            let config_file = format!("replica-{index}/init.toml");
+            std::fs::write(directory.path().join(&config_file), config).unwrap();
+            let arguments = format!("init replica --config {config_file} --genesis genesis.bin");
+            run_qlease(directory.path(), &arguments).assert_success();
+        }
+        nodes.start_all().unwrap();
+        Self {
+            nodes,
+            directory,
+            _lock: lock,
+        }
+    }
+
+    /// Replaces the cluster by one from the backup `files`, in the same directory, with its active robots.
+    pub(crate) fn restore_backup(self, files: &str) -> Self {
+        let directory = self.discard_replicas();
+        let replica_files =
+            Vec::from_iter((0..7).map(|index| format!("replica-{index}/replica.pub")));
+        let arguments = format!(
+            "init cluster --replica {} --out-dir . --backup {files} --backup-trust-bundle old-trust-bundle.toml --assume-no-later-revocations",
+            replica_files.join(" ")
+        );
+        run_qlease(directory.path(), &arguments).assert_success();
+        Self::start_from_genesis(directory)
+    }
+
     pub(crate) fn run_command(&self, arguments: &str) -> CommandOutput {
         run_qlease(self.directory.path(), arguments)
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use qlease_core::{ClockReading, MonotonicTime, WallTime};
 
 /// Covers the error of two clocks, and a proposal's delay up to the propose timeout.
-pub(crate) const BLOCK_TIME_TOLERANCE: Duration = Duration::from_secs(1);
+pub(crate) const BLOCK_TIME_TOLERANCE: Duration = qlease_registry::BlockTime::TOLERANCE;
 
 /// This replica's estimate of true time. The attester sets it, and the ledger reads a clone.
 #[derive(Clone, Debug, Default)]

@@ -27,11 +27,11 @@ pub mod storage;
 pub use attester::AttestationSchedule;
 pub use datagram_feeds::DatagramFeeds;
 pub use error::ReplicaError;
-pub use ledger::{StoredLog, initialize_storage, read_blocks};
+pub use ledger::{RestoredStorage, StoredLog, initialize_storage, read_blocks};
 pub use link::{ClientId, ConnectionId, LinkId, Transmit};
 pub use options::ReplicaOptions;
 pub use replica::Replica;
 pub use runtime::{
     Environment, Router, StartupReport, SystemEnvironment, check_startup, create_data_directory,
-    read_disk_usage, read_last_sample_time, run, run_until, run_with,
+    read_disk_usage, run, run_until, run_with,
 };

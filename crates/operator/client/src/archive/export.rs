@@ -1,13 +1,15 @@
-//! Exports the log of a running cluster.
+//! Exports the log or the state of a running cluster.
 
 use qlease_core::{EpochChange, TrustBundle, WallTime};
-use qlease_registry::{Acknowledgement, LogHead};
+use qlease_registry::{LogHead, LogOrigin, Query, QueryResult};
 
 use super::format::{Checkpoint, Start};
-use super::replay::Replay;
+use super::reader::PartReader;
+use super::replay::{Replay, VerifiedArchive};
 use super::writer::PartWriter;
 use super::{ArchiveError, ExportOptions, ExportedPart};
 use crate::log::LogReader;
+use crate::read::read_result;
 use crate::transport::fetch_epoch_changes;
 use crate::{Client, ClientError};
 
@@ -19,17 +21,14 @@ impl Client {
         options: &ExportOptions,
         on_progress: impl Fn(u64, u64),
     ) -> Result<ExportedPart, ArchiveError> {
-        let start = match options.read_previous_end()? {
-            Some(start) => start,
-            None => Start::Genesis(self.get_genesis().await?),
+        let (start, origin) = match options.read_previous_end()? {
+            Some(start) => (self.check_previous_end(start).await?, None),
+            None => {
+                let (origin, bundle) = (self.fetch_origin().await?, self.get_first_bundle().await?);
+                (Start::new(&origin, &bundle), Some(origin))
+            }
         };
         let previous_head = start.compute_head();
-        if let Start::After(..) = start {
-            let record = self.find_decision(previous_head.decision_digest).await?;
-            if record.as_ref().map(LogHead::from) != Some(previous_head) {
-                return Err(ArchiveError::UnrelatedPart);
-            }
-        }
         // In this order, `head` covers every decision that was acknowledged before `export_time`.
         let export_time = self.read_cluster_time().await;
         let head = self.get_log_head().await?;
@@ -46,15 +45,12 @@ impl Client {
             result => result,
         }?;
         let epoch_changes = self
-            .fetch_epoch_chain(start.get_bundle(), &receipts)
+            .fetch_epoch_chain(start.get_bundle(), |bundle| receipts.verify(bundle).is_ok())
             .await?;
-        let mut writer = PartWriter::create(
-            options,
-            start,
-            &epoch_changes,
-            head,
-            Checkpoint::Receipts(receipts),
-        )?;
+        let checkpoint = Checkpoint::Receipts(receipts);
+        let origin = origin.as_ref();
+        let mut writer =
+            PartWriter::create(options, start, origin, &epoch_changes, head, checkpoint)?;
         let mut log = LogReader::new(self, previous_head.sequence + 1, head.sequence);
         while let Some(entries) = log.read_page().await? {
             for entry in entries {
@@ -65,19 +61,67 @@ impl Client {
                 writer.write_entry(entry, options.keeps_signatures)?;
             }
         }
-        let archive = writer.finish_part(export_time, |part| {
-            let Start::Genesis(genesis) = &part.header.start else {
-                return part.verify_hash_chain().map(|()| None);
-            };
-            let mut replay = Replay::new(genesis)?;
-            replay.add_part(part)?;
-            replay.into_archive().map(Some)
-        })?;
         Ok(ExportedPart {
             decision_count,
             head,
-            archive,
+            archive: writer.finish_part(export_time, verify_part)?,
         })
+    }
+
+    /// Writes a first part that has the current state and no entry, and so needs no audit log.
+    pub async fn export_state(
+        &self,
+        options: &ExportOptions,
+    ) -> Result<ExportedPart, ArchiveError> {
+        let export_time = self.read_cluster_time().await;
+        let (origin, certificate) = self.fetch_state().await?;
+        let (head, bundle) = (origin.compute_head(), self.get_first_bundle().await?);
+        let epoch_changes = self
+            .fetch_epoch_chain(&bundle, |bundle| bundle.epoch >= certificate.epoch)
+            .await?;
+        let (start, checkpoint) = (Start::new(&origin, &bundle), Checkpoint::State(certificate));
+        let writer = PartWriter::create(
+            options,
+            start,
+            Some(&origin),
+            &epoch_changes,
+            head,
+            checkpoint,
+        )?;
+        Ok(ExportedPart {
+            decision_count: 0,
+            head,
+            archive: writer.finish_part(export_time, verify_part)?,
+        })
+    }
+
+    /// A restored cluster has the decisions of its source too, but its signatures cannot continue them.
+    async fn check_previous_end(&self, start: Start) -> Result<Start, ArchiveError> {
+        let head = start.compute_head();
+        if start.get_bundle().cluster != self.get_trust_bundle().cluster
+            || self
+                .find_decision(head.decision_digest)
+                .await?
+                .as_ref()
+                .map(LogHead::from)
+                != Some(head)
+        {
+            return Err(ArchiveError::UnrelatedPart);
+        }
+        Ok(start)
+    }
+
+    async fn fetch_origin(&self) -> Result<LogOrigin, ClientError> {
+        let Some(start) = self.get_lineage().await?.log_start else {
+            return Ok(LogOrigin::Genesis(self.get_genesis().await?));
+        };
+        let mut pages = Vec::new();
+        for index in 0..start.page_count {
+            pages.push(
+                read_result!(self, Query::BasePage(index), QueryResult::BasePage(page) => page)?,
+            );
+        }
+        Ok(LogOrigin::Base(start.head, pages))
     }
 
     /// Returns the median of the replicas' clocks, if a quorum answers.
@@ -89,24 +133,34 @@ impl Client {
         (times.len() >= self.get_trust_bundle().get_quorum_size()).then(|| times[times.len() / 2])
     }
 
-    /// Returns the changes from `first_bundle` to the first epoch whose replicas signed `checkpoint`.
+    /// Returns the changes from `first_bundle` to the first epoch whose bundle `is_signer`.
     async fn fetch_epoch_chain(
         &self,
         first_bundle: &TrustBundle,
-        checkpoint: &Acknowledgement,
+        is_signer: impl Fn(&TrustBundle) -> bool,
     ) -> Result<Vec<EpochChange>, ClientError> {
         let mut chain = Vec::new();
         let mut bundle = first_bundle.clone();
-        while checkpoint.verify(&bundle).is_err() {
+        while !is_signer(&bundle) {
             let changes = fetch_epoch_changes(&self.transport, &bundle, self.timeout).await;
             for change in changes.map_err(ClientError::NoQuorum)? {
                 bundle = change.next_bundle.clone();
                 chain.push(change);
-                if checkpoint.verify(&bundle).is_ok() {
+                if is_signer(&bundle) {
                     break;
                 }
             }
         }
         Ok(chain)
     }
+}
+
+/// Replays a first part, and checks the hash chain of any other.
+fn verify_part(mut part: PartReader<'_>) -> Result<Option<VerifiedArchive>, ArchiveError> {
+    let Some(origin) = part.origin.take() else {
+        return part.verify_hash_chain().map(|()| None);
+    };
+    let mut replay = Replay::new(&origin, part.header.start.get_bundle(), false)?;
+    replay.add_part(part, &mut |_| Ok(()))?;
+    replay.into_archive().map(Some)
 }

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
-use qlease_core::{Digest, Epoch, Height, TrustBundle};
-use qlease_registry::{Command, LogEntry, LogHead, SignedDecision, compute_parent_digest};
+use qlease_core::{Digest, Epoch, Height, TrustBundle, WallTime};
+use qlease_registry::{
+    Command, KeyRegistration, LogEntry, LogHead, SignedDecision, compute_parent_digest,
+};
 
 use super::ArchiveError;
 
@@ -26,6 +28,8 @@ pub(super) struct BlockCheck {
     block: FinalBlock,
     remaining_decisions: VecDeque<SignedDecision>,
     is_parent_verified: bool,
+    /// The block's time, from rules version 5 on.
+    pub(super) clock_reading: Option<WallTime>,
 }
 
 /// Verifies that a quorum of the replicas in `bundle` committed the block.
@@ -52,10 +56,27 @@ pub(super) fn list_decisions(committed: &CommittedBlock) -> Vec<SignedDecision> 
     decisions
 }
 
+/// The time follows the payload's format version, decisions, key registrations and nonces.
+fn read_clock_reading(committed: &CommittedBlock) -> Option<WallTime> {
+    type Fields = (
+        u8,
+        Vec<SignedDecision>,
+        Vec<KeyRegistration>,
+        Vec<[u8; 16]>,
+        WallTime,
+    );
+    Some(
+        borsh::from_slice::<Fields>(&committed.block.payload)
+            .ok()?
+            .4,
+    )
+}
+
 impl BlockCheck {
     pub(super) fn new(block: FinalBlock) -> Self {
         Self {
             remaining_decisions: list_decisions(&block.committed).into(),
+            clock_reading: read_clock_reading(&block.committed),
             block,
             is_parent_verified: false,
         }
@@ -88,7 +109,9 @@ impl BlockCheck {
             self.block.epoch = self.block.epoch.next();
         }
         let actual = entry.map(|entry| (&entry.signed, entry.record.height, entry.record.epoch));
+        let get_reading = |entry: &LogEntry| entry.record.time.map(|time| time.clock_reading);
         if !self.is_parent_verified
+            || entry.is_some_and(|entry| get_reading(entry) != self.clock_reading)
             || actual
                 != expected
                     .as_ref()

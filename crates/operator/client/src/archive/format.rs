@@ -5,10 +5,10 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_consensus::PAYLOAD_SIZE_MAX;
 use qlease_core::codec::{self, DecodeError};
-use qlease_core::{Digest, Epoch, Signature, TrustBundle};
+use qlease_core::{Digest, Epoch, ReplicaId, Signature, TrustBundle, VerifyError};
 use qlease_registry::{
-    Acknowledgement, BlockStamp, DecisionRecord, Genesis, LogEntry, LogHead, Outcome,
-    RESPONSE_SIZE_MAX, SignedDecision,
+    Acknowledgement, BlockStamp, DecisionRecord, Genesis, LogEntry, LogHead, LogOrigin, LogStart,
+    Outcome, RESPONSE_SIZE_MAX, SignedDecision, StateStatement,
 };
 
 use super::ArchiveError;
@@ -29,7 +29,7 @@ pub(super) struct BodyCheck {
     pub(super) crc32: u32,
 }
 
-/// The first frame. The epoch changes follow, and then the entries.
+/// The first frame. The epoch changes follow, then the pages of a base state, and then the entries.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
     pub(super) start: Start,
@@ -43,6 +43,10 @@ pub(super) enum Start {
     Genesis(Genesis),
     /// The end and the newest bundle of the previous part.
     After(LogHead, TrustBundle),
+    /// The genesis state of a log that later clusters have continued, and the last one's first bundle.
+    Restored(Genesis, TrustBundle),
+    /// A base state, whose pages follow the epoch changes, and the cluster's first bundle.
+    Base(LogStart, TrustBundle),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -51,6 +55,29 @@ pub(super) enum Checkpoint {
     Unchanged,
     Receipts(Acknowledgement),
     Block(FinalBlock),
+    /// The part has no entry.
+    State(StateCertificate),
+}
+
+/// A quorum's signatures of a [`StateStatement`].
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct StateCertificate {
+    pub(super) epoch: Epoch,
+    pub(super) signatures: Vec<(ReplicaId, Signature)>,
+}
+
+impl StateCertificate {
+    pub(super) fn verify(&self, start: LogStart, bundle: &TrustBundle) -> Result<(), VerifyError> {
+        bundle.check_quorum(self.signatures.iter().map(|(replica_id, _)| *replica_id))?;
+        let statement = StateStatement(bundle.cluster, start);
+        self.signatures
+            .iter()
+            .try_for_each(|(replica_id, signature)| {
+                let key = &bundle.get_replica_keys(*replica_id)?.identity_key;
+                (key.verify(&statement, signature))
+                    .map_err(|_| VerifyError::InvalidSignature(*replica_id))
+            })
+    }
 }
 
 /// A log entry without the fields that a reader can compute.
@@ -75,21 +102,30 @@ pub(super) enum Signatures {
 }
 
 impl Start {
+    /// Creates the start of a first part, for the cluster whose first bundle is `bundle`.
+    pub(super) fn new(origin: &LogOrigin, bundle: &TrustBundle) -> Self {
+        match origin {
+            LogOrigin::Genesis(genesis) if genesis.trust_bundle == *bundle => {
+                Self::Genesis(genesis.clone())
+            }
+            LogOrigin::Genesis(genesis) => Self::Restored(genesis.clone(), bundle.clone()),
+            LogOrigin::Base(head, pages) => {
+                Self::Base(LogStart::compute(*head, pages), bundle.clone())
+            }
+        }
+    }
+
     pub(super) fn compute_head(&self) -> LogHead {
         match self {
-            Self::Genesis(genesis) => LogHead {
-                sequence: 0,
-                log_hash: genesis.compute_hash(),
-                decision_digest: Digest::ZERO,
-            },
-            Self::After(head, _) => *head,
+            Self::Genesis(genesis) | Self::Restored(genesis, _) => genesis.compute_head(),
+            Self::After(head, _) | Self::Base(LogStart { head, .. }, _) => *head,
         }
     }
 
     pub(super) fn get_bundle(&self) -> &TrustBundle {
         match self {
             Self::Genesis(genesis) => &genesis.trust_bundle,
-            Self::After(_, bundle) => bundle,
+            Self::After(_, bundle) | Self::Restored(_, bundle) | Self::Base(_, bundle) => bundle,
         }
     }
 }
@@ -98,7 +134,8 @@ impl CompactEntry {
     pub(super) fn new(mut entry: LogEntry, keeps_signatures: bool) -> Self {
         let signatures = match entry.find_signature_hash() {
             None => Signatures::Covered,
-            Some(_) if keeps_signatures => Signatures::Hashed,
+            Some(_) if entry.signed.approvals.is_empty() => Signatures::Hashed,
+            Some(_) if keeps_signatures && entry.has_signatures() => Signatures::Hashed,
             Some(hash) => {
                 for approval in &mut entry.signed.approvals {
                     approval.signature = Signature::from_bytes(&[]);
@@ -138,6 +175,9 @@ impl CompactEntry {
             signer_names: self.signer_names,
         };
         entry.record.log_hash = entry.compute_log_hash(signature_hash);
+        if let Signatures::Omitted(hash) = self.signatures {
+            entry.omit_signatures(hash);
+        }
         entry
     }
 }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use std::iter::once;
 
 use qlease_consensus::CommittedBlock;
-use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, TrustBundle, WallTime};
-use qlease_registry::{Command, ConfigurationChange, Genesis, LogEntry, LogHead};
+use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, TrustBundle};
+use qlease_registry::{Command, ConfigurationChange, LogEntry, LogHead, LogOrigin};
 use serde::Serialize;
 
 use super::final_block::{FinalBlock, list_decisions, verify_certificate};
@@ -21,8 +21,10 @@ use super::{ArchiveError, ExportOptions, ExportedPart};
 /// The unverified content of a data directory.
 #[allow(missing_debug_implementations, reason = "it holds a closure")]
 pub struct SurvivingLog {
-    /// The initial state.
-    pub genesis: Genesis,
+    /// The state from which the log replays.
+    pub origin: LogOrigin,
+    /// The bundle of the cluster's first epoch.
+    pub first_bundle: TrustBundle,
     /// The certified epoch changes, oldest first.
     pub epoch_changes: Vec<EpochChange>,
     /// The last two blocks, if it has that many, oldest first.
@@ -35,8 +37,6 @@ pub struct SurvivingLog {
     pub has_dropped_commit: bool,
     /// Whether the record that would show a truncation of the log is damaged or missing.
     pub has_lost_progress_record: bool,
-    /// The last recorded time at which its replica was running, by that replica's clock.
-    pub last_running_time: Option<WallTime>,
     /// Reads the entry with a sequence.
     pub read_entry: Box<dyn Fn(u64) -> Result<LogEntry, String>>,
 }
@@ -103,10 +103,7 @@ pub fn create_offline_backup(
         // A directory with a damaged log can still prove that a later block was committed.
         let fault_count = count_tolerated_faults(&candidates[rank..], &mut reports)
             .filter(|_| source.get_position() == candidates[0].get_position());
-        // The file cannot state an assumption, so its time must hold despite f faulty directories.
-        let end_time = find_end_time(&candidates[rank..], &reports)
-            .filter(|_| fault_count == Some(trusted_bundle.get_fault_count_max()));
-        match source.write_part(&candidates, previous_end.clone(), end_time, options) {
+        match source.write_part(&candidates, previous_end.clone(), options) {
             Ok(part) => backup.part = Some(part),
             Err(error @ ArchiveError::Io(_)) => return Err(error),
             Err(error) => {
@@ -118,14 +115,6 @@ pub fn create_offline_backup(
         break;
     }
     Ok(backup)
-}
-
-/// Returns the earliest `last_running_time` of the counted `candidates`, or `None` if one has none.
-fn find_end_time(candidates: &[Candidate], reports: &[DirectoryReport]) -> Option<WallTime> {
-    (candidates.iter())
-        .filter(|candidate| reports[candidate.index].problem.is_none())
-        .map(|candidate| candidate.log.last_running_time)
-        .min()?
 }
 
 /// Completes the reports of `candidates`, of which the first is the backup's source.
@@ -183,8 +172,7 @@ fn count_tolerated_faults(
 
 impl SurvivingLog {
     fn iter_bundles(&self) -> impl DoubleEndedIterator<Item = &TrustBundle> {
-        once(&self.genesis.trust_bundle)
-            .chain(self.epoch_changes.iter().map(|change| &change.next_bundle))
+        once(&self.first_bundle).chain(self.epoch_changes.iter().map(|change| &change.next_bundle))
     }
 
     fn load_entry(&self, sequence: u64) -> Result<LogEntry, ArchiveError> {
@@ -235,7 +223,8 @@ impl Candidate {
             .chain(candidates)
             .flat_map(|candidate| &candidate.log.last_blocks);
         let previous = blocks.find(|previous| previous.block.height.0 == block.height.0 - 1);
-        let previous_block_digest = previous.map(|previous| previous.certificate.block_digest);
+        let previous_block_digest = (previous.map(|previous| previous.certificate.block_digest))
+            .or_else(|| self.follows_restore().then_some(Digest::ZERO));
         if block.height.0 > 1 && previous_block_digest.is_none_or(|digest| digest == block.parent) {
             return Err(ArchiveError::MissingProof);
         }
@@ -246,15 +235,27 @@ impl Candidate {
         })
     }
 
+    /// Returns whether the last block is the first after a restore, which counts as a block with a zero digest.
+    fn follows_restore(&self) -> bool {
+        let height = self.block.block.height;
+        let sequences = (1..=self.log.head.sequence).rev();
+        let mut entries = sequences.map_while(|sequence| self.log.load_entry(sequence).ok());
+        entries
+            .find(|entry| entry.record.height < height)
+            .is_some_and(|entry| {
+                entry.signed.decision.is_by_restore() && entry.record.height.next() == height
+            })
+    }
+
     fn write_part(
         &self,
         candidates: &[Self],
         previous_end: Option<Start>,
-        end_time: Option<WallTime>,
         options: &ExportOptions,
     ) -> Result<ExportedPart, ArchiveError> {
         let log = &self.log;
-        let start = previous_end.unwrap_or_else(|| Start::Genesis(log.genesis.clone()));
+        let origin = previous_end.is_none().then_some(&log.origin);
+        let start = previous_end.unwrap_or_else(|| Start::new(&log.origin, &log.first_bundle));
         let previous_head = start.compute_head();
         let Some(decision_count) = log.head.sequence.checked_sub(previous_head.sequence) else {
             return Err(ArchiveError::OutdatedLog {
@@ -268,20 +269,20 @@ impl Candidate {
             .ok_or(ArchiveError::UnrelatedPart)?;
         let (block, mut replay) = (
             self.create_final_block(candidates)?,
-            Replay::new(&log.genesis)?,
+            Replay::new(&log.origin, &log.first_bundle, false)?,
         );
         replay.track_decisions(&block);
         // The previous part can already hold the block's entries, so the whole log is checked here.
-        let entries = (1..=log.head.sequence).map(|sequence| {
-            let entry = log.load_entry(sequence)?;
-            // The quorum vouches for the signatures that the backup omits, so they are not verified.
-            let needs_signatures = entry.find_signature_hash().is_none();
-            entry.verify_hashes()?;
-            Ok((entry, needs_signatures))
-        });
-        replay.add_entries(entries, Some(block.clone()))?;
-        let mut archive = replay.into_archive()?;
-        archive.export_time = end_time;
+        let entries =
+            (log.origin.compute_head().sequence + 1..=log.head.sequence).map(|sequence| {
+                let entry = log.load_entry(sequence)?;
+                // The quorum vouches for the signatures that the backup omits, so they are not verified.
+                let needs_signatures = entry.find_signature_hash().is_none();
+                entry.verify_hashes()?;
+                Ok((entry, needs_signatures))
+            });
+        replay.add_entries(entries, Some(block.clone()), &mut |_| Ok(()))?;
+        let archive = replay.into_archive()?;
         if archive.registry.log_head() != log.head {
             return Err(ArchiveError::CheckpointMismatch);
         }
@@ -292,13 +293,14 @@ impl Candidate {
                 Checkpoint::Block(block),
             ),
         };
-        let mut writer = PartWriter::create(options, start, epoch_changes, log.head, checkpoint)?;
+        let mut writer =
+            PartWriter::create(options, start, origin, epoch_changes, log.head, checkpoint)?;
         for sequence in previous_head.sequence + 1..=log.head.sequence {
             let entry = log.load_entry(sequence)?;
             let is_in_final_block = entry.record.height == self.block.block.height;
             writer.write_entry(entry, options.keeps_signatures || is_in_final_block)?;
         }
-        writer.finish_part(end_time, |part| part.verify_hash_chain())?;
+        writer.finish_part(None, |part| part.verify_hash_chain())?;
         Ok(ExportedPart {
             decision_count,
             head: log.head,
@@ -311,14 +313,15 @@ impl Candidate {
         if self.index == source.index {
             return Ok(());
         }
-        let mut head = Start::Genesis(source.log.genesis.clone()).compute_head();
+        let mut head = source.log.origin.compute_head();
+        let start_sequence = head.sequence;
         while head.sequence < self.log.head.sequence {
             let entry = self.log.load_entry(head.sequence + 1)?;
             entry.verify_successor(&head)?;
             head = LogHead::from(&entry.record);
         }
         if head.sequence > source.log.head.sequence
-            || head.sequence > 0
+            || head.sequence > start_sequence
                 && LogHead::from(&source.log.load_entry(head.sequence)?.record) != head
         {
             return Err(ArchiveError::CheckpointMismatch);

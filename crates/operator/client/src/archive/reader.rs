@@ -1,19 +1,21 @@
 //! Reads one part, and checks everything that needs neither a replay nor another part.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, BufReader, Read};
 
 use borsh::BorshDeserialize;
 use flate2::CrcReader;
 use flate2::bufread::DeflateDecoder;
 use qlease_core::{Digest, EpochChange, TrustBundle, WallTime};
-use qlease_registry::{Acknowledgement, LogEntry, LogHead};
+use qlease_registry::{Acknowledgement, LogEntry, LogHead, LogOrigin, LogStart};
 
 use super::final_block::verify_certificate;
 use super::format::{
     BodyCheck, Checkpoint, CompactEntry, FORMAT_1_MAGIC, Header, MAGIC, Signatures, Start,
     TIME_TRAILER_TAG, read_frame,
 };
+use super::replay::list_fingerprints;
 use super::{ArchiveError, PartSource};
 
 type ByteReader<'a> = Box<dyn BufRead + Send + 'a>;
@@ -24,6 +26,10 @@ pub(super) struct PartReader<'a> {
     /// The hash of each epoch's bundle.
     pub(super) bundle_hashes: Vec<Digest>,
     pub(super) newest_bundle: TrustBundle,
+    /// The fingerprints of the replicas' keys in those bundles.
+    pub(super) replica_keys: BTreeSet<Digest>,
+    /// The state from which a first part replays.
+    pub(super) origin: Option<LogOrigin>,
     /// No signature covers it.
     pub(super) export_time: Option<WallTime>,
     frames: ByteReader<'a>,
@@ -54,6 +60,12 @@ impl<'a> PartReader<'a> {
         let mut reader = Self {
             bundle_hashes: vec![first_bundle.compute_hash()],
             newest_bundle: first_bundle.clone(),
+            replica_keys: first_bundle
+                .replicas
+                .iter()
+                .flat_map(list_fingerprints)
+                .collect(),
+            origin: None,
             export_time,
             frames,
             is_format_1: check.is_none(),
@@ -61,6 +73,7 @@ impl<'a> PartReader<'a> {
             header,
         };
         reader.verify_checkpoint()?;
+        reader.origin = reader.read_origin()?;
         Ok(reader)
     }
 
@@ -96,6 +109,23 @@ impl<'a> PartReader<'a> {
         Ok(())
     }
 
+    fn read_origin(&mut self) -> Result<Option<LogOrigin>, ArchiveError> {
+        Ok(match &self.header.start {
+            Start::After(..) => None,
+            Start::Genesis(genesis) | Start::Restored(genesis, _) => {
+                Some(LogOrigin::Genesis(genesis.clone()))
+            }
+            Start::Base(start, _) => {
+                let pages = (0..start.page_count).map(|_| read_frame(&mut self.frames));
+                let pages = pages.collect::<Result<Vec<_>, _>>()?;
+                if LogStart::compute(start.head, &pages) != *start {
+                    return Err(ArchiveError::CheckpointMismatch);
+                }
+                Some(LogOrigin::Base(start.head, pages))
+            }
+        })
+    }
+
     fn verify_checkpoint(&mut self) -> Result<(), ArchiveError> {
         let mut previous_bundle = None;
         for _ in 0..self.header.epoch_change_count {
@@ -104,6 +134,13 @@ impl<'a> PartReader<'a> {
                 .verify(&self.newest_bundle)
                 .map_err(ArchiveError::EpochChange)?;
             self.bundle_hashes.push(change.next_bundle.compute_hash());
+            (self.replica_keys).extend(
+                change
+                    .next_bundle
+                    .replicas
+                    .iter()
+                    .flat_map(list_fingerprints),
+            );
             previous_bundle = Some(std::mem::replace(
                 &mut self.newest_bundle,
                 change.next_bundle,
@@ -120,6 +157,12 @@ impl<'a> PartReader<'a> {
                     .verify(&self.newest_bundle)
                     .map_err(ArchiveError::Receipts)
             }
+            Checkpoint::State(certificate) => match self.header.start {
+                Start::Base(start, _) if start.head == self.header.end => (certificate
+                    .verify(start, &self.newest_bundle))
+                .map_err(ArchiveError::StateCertificate),
+                _ => Err(ArchiveError::CheckpointMismatch),
+            },
             Checkpoint::Block(block) => {
                 // The block that ends an epoch has the signatures of that epoch.
                 let mut bundles = previous_bundle.iter().chain([&self.newest_bundle]);

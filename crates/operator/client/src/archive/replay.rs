@@ -1,39 +1,99 @@
 //! Verifies an archive by replaying its parts. Memory depends on the fleet, not on the history.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
-use qlease_core::{Epoch, TrustBundle, WallTime};
-use qlease_registry::{DecisionDigest, Genesis, LogEntry, LogHead, LogVerifier, Registry};
+use qlease_core::{Digest, Epoch, ReplicaKeys, TrustBundle, WallTime};
+use qlease_registry::{
+    BlockTime, Command, ConfigurationChange, DecisionDigest, LogEntry, LogHead, LogOrigin,
+    LogVerifier, Registry,
+};
 
 use super::final_block::{BlockCheck, FinalBlock, list_decisions};
 use super::format::{Checkpoint, Start};
 use super::reader::PartReader;
-use super::{ArchiveError, PartError, PartSource, RemovalHistory};
+use super::{ArchiveError, PartError, PartSource};
+
+/// Receives each entry after its replay.
+pub type EntryVisitor<'a> = dyn FnMut(&LogEntry) -> Result<(), ArchiveError> + 'a;
 
 /// The content of a verified archive.
 #[derive(Debug)]
 pub struct VerifiedArchive {
     /// The robots, sites and operators after the last entry.
     pub registry: Registry,
-    /// The removals of trust that are in force after the last entry.
-    pub removals: RemovalHistory,
-    /// The last entry. Its signatures may be empty.
-    pub last_entry: LogEntry,
-    /// The clock reading of the last operator who made a decision. No replica checks it.
-    pub last_decision_time: WallTime,
-    /// The replicas' time when the last part was exported. Every decision that was acknowledged before
-    /// is in the archive. A part from fewer than five data directories or from a release before 0.4
-    /// has none.
-    pub export_time: Option<WallTime>,
-    /// The number of decisions that only the replicas' signatures authenticate.
-    pub unsigned_decision_count: u64,
+    /// What the registry does not hold.
+    pub summary: ArchiveSummary,
 }
 
-impl VerifiedArchive {
-    /// Returns the export time, or the time of the last decision if there is none.
-    pub fn get_end_time(&self) -> WallTime {
-        self.export_time.unwrap_or(self.last_decision_time)
+/// What a replay finds out besides the state.
+#[derive(Clone, Debug, Default)]
+pub struct ArchiveSummary {
+    /// The time of the last decision that an operator made, unless the archive has none.
+    pub last_decision_time: Option<WallTime>,
+    /// The replicas' time when the last part was exported from a running cluster.
+    pub export_time: Option<WallTime>,
+    /// A time before which the last block with a time was not proposed.
+    block_time: Option<WallTime>,
+    /// The number of decisions that only the replicas' signatures authenticate.
+    pub unsigned_decision_count: u64,
+    /// The fingerprints of the identity keys after the last entry, by replica ID.
+    pub identity_keys: Vec<Digest>,
+    /// The fingerprints of all keys that the archive shows a replica to have had.
+    pub(super) used_replica_keys: BTreeSet<Digest>,
+}
+
+impl ArchiveSummary {
+    /// Returns a time such that the archive has every decision that was acknowledged before it. A later
+    /// decision is in a later block. Blocks before rules version 5 have no time.
+    pub fn get_end_time(&self) -> Option<WallTime> {
+        self.export_time.or(self.block_time)
     }
+
+    fn set_replicas(&mut self, bundle: &TrustBundle) {
+        self.identity_keys = Vec::new();
+        for keys in &bundle.replicas {
+            self.identity_keys
+                .push(keys.identity_key.compute_fingerprint());
+            self.used_replica_keys.extend(list_fingerprints(keys));
+        }
+    }
+
+    fn add_entry(&mut self, entry: &LogEntry) {
+        let decision = &entry.signed.decision;
+        match &decision.command {
+            Command::Restore(restore) => self.set_replicas(&restore.trust_bundle),
+            Command::Configure {
+                change: ConfigurationChange::ReplaceReplica { replica_id, keys },
+                ..
+            } if entry
+                .record
+                .outcomes
+                .iter()
+                .all(|outcome| outcome.is_applied()) =>
+            {
+                if let Some(key) = self.identity_keys.get_mut(usize::from(replica_id.0)) {
+                    *key = keys.identity_key.compute_fingerprint();
+                }
+                self.used_replica_keys.extend(list_fingerprints(keys));
+            }
+            _ => {}
+        }
+        if !decision.is_by_replicas() && !decision.is_by_restore() {
+            self.last_decision_time = Some(entry.get_time());
+        }
+        if let Some(time) = entry.record.time {
+            self.set_block_time(time.clock_reading);
+        }
+    }
+
+    fn set_block_time(&mut self, clock_reading: WallTime) {
+        self.block_time = Some(clock_reading - BlockTime::TOLERANCE);
+    }
+}
+
+/// Lists the fingerprints of both `keys`.
+pub(super) fn list_fingerprints(keys: &ReplicaKeys) -> [Digest; 2] {
+    [&keys.identity_key, &keys.attestation_key].map(|key| key.compute_fingerprint())
 }
 
 /// Verifies `parts`, oldest first, against `trusted_bundle`, which may be of any epoch that they cover.
@@ -41,18 +101,38 @@ pub fn verify_archive(
     parts: &[impl PartSource],
     trusted_bundle: &TrustBundle,
 ) -> Result<VerifiedArchive, PartError> {
+    let replay = replay_archive(parts, trusted_bundle, false, &mut |_| Ok(()))?;
+    replay.into_archive().map_err(|cause| PartError {
+        index: parts.len() - 1,
+        cause,
+    })
+}
+
+/// Verifies and replays `parts`. With `keeps_records`, the result can give the state's records.
+pub(super) fn replay_archive(
+    parts: &[impl PartSource],
+    trusted_bundle: &TrustBundle,
+    keeps_records: bool,
+    visit_entry: &mut EntryVisitor<'_>,
+) -> Result<Replay, PartError> {
     // The first pass is fast, so a missing or damaged part is reported before the long replay.
     let (mut replay, mut previous_end, mut is_anchored) = (None, None, false);
     let mut checkpoint_epoch = Epoch(0);
     visit_parts(parts, |part| {
         check_continuity(previous_end.as_ref(), &part.header.start)?;
-        if let (None, Start::Genesis(genesis)) = (&replay, &part.header.start) {
-            replay = Some(Replay::new(genesis)?);
+        if let (None, Some(origin)) = (&replay, &part.origin) {
+            replay = Some(Replay::new(
+                origin,
+                part.header.start.get_bundle(),
+                keeps_records,
+            )?);
         }
         let replay = replay.as_mut().ok_or(ArchiveError::UnrelatedPart)?;
         match &part.header.checkpoint {
             Checkpoint::Unchanged => {}
-            Checkpoint::Receipts(_) => checkpoint_epoch = part.newest_bundle.epoch,
+            Checkpoint::Receipts(_) | Checkpoint::State(_) => {
+                checkpoint_epoch = part.newest_bundle.epoch
+            }
             Checkpoint::Block(block) => {
                 checkpoint_epoch = block.epoch;
                 replay.track_decisions(block);
@@ -71,10 +151,8 @@ pub fn verify_archive(
     let mut replay = replay
         .filter(|_| is_anchored)
         .ok_or(PartError { index, cause })?;
-    visit_parts(parts, |part| replay.add_part(part))?;
-    replay
-        .into_archive()
-        .map_err(|cause| PartError { index, cause })
+    visit_parts(parts, |part| replay.add_part(part, visit_entry))?;
+    Ok(replay)
 }
 
 /// Closings authenticate only later bundles, so the keys of an earlier `epoch` could be anybody's.
@@ -94,24 +172,29 @@ pub(super) fn check_checkpoint_epoch(
 /// The state after the entries so far. The caller checks that the parts' bundles are authentic.
 pub(super) struct Replay {
     verifier: LogVerifier,
-    removals: RemovalHistory,
-    last_entry: Option<LogEntry>,
-    last_decision_time: WallTime,
-    export_time: Option<WallTime>,
-    unsigned_decision_count: u64,
+    summary: ArchiveSummary,
+    /// The first bundle of the cluster that signed the archive.
+    first_bundle: TrustBundle,
+    /// The log's hash covers a genesis state. A base state needs a certificate, or a restore that names it.
+    is_origin_authentic: bool,
     /// Whether each decision of a final block is in the log so far. A block can repeat a decision (R5).
     is_logged: HashMap<DecisionDigest, bool>,
 }
 
 impl Replay {
-    pub(super) fn new(genesis: &Genesis) -> Result<Self, ArchiveError> {
+    pub(super) fn new(
+        origin: &LogOrigin,
+        first_bundle: &TrustBundle,
+        keeps_records: bool,
+    ) -> Result<Self, ArchiveError> {
+        let verifier = LogVerifier::from_origin(origin, keeps_records)?;
+        let mut summary = ArchiveSummary::default();
+        summary.set_replicas(verifier.get_registry().get_trust_bundle());
         Ok(Self {
-            verifier: LogVerifier::new(genesis)?,
-            removals: RemovalHistory::new(genesis),
-            last_entry: None,
-            last_decision_time: WallTime::default(),
-            export_time: None,
-            unsigned_decision_count: 0,
+            verifier,
+            summary,
+            first_bundle: first_bundle.clone(),
+            is_origin_authentic: matches!(origin, LogOrigin::Genesis(_)),
             is_logged: HashMap::new(),
         })
     }
@@ -125,16 +208,22 @@ impl Replay {
         );
     }
 
-    pub(super) fn add_part(&mut self, mut part: PartReader<'_>) -> Result<(), ArchiveError> {
-        self.export_time = part.export_time;
+    pub(super) fn add_part(
+        &mut self,
+        mut part: PartReader<'_>,
+        visit_entry: &mut EntryVisitor<'_>,
+    ) -> Result<(), ArchiveError> {
+        self.summary.export_time = part.export_time;
+        self.summary
+            .used_replica_keys
+            .append(&mut part.replica_keys);
+        self.is_origin_authentic |= matches!(part.header.checkpoint, Checkpoint::State(_));
         let final_block = match &part.header.checkpoint {
             Checkpoint::Block(block) => Some(block.clone()),
             _ => None,
         };
-        self.add_entries(
-            std::iter::from_fn(|| part.read_entry().transpose()),
-            final_block,
-        )
+        let entries = std::iter::from_fn(|| part.read_entry().transpose());
+        self.add_entries(entries, final_block, visit_entry)
     }
 
     /// Adds `entries`, each with whether to verify its signatures. They must end with those of `final_block`.
@@ -142,6 +231,7 @@ impl Replay {
         &mut self,
         mut entries: impl Iterator<Item = Result<(LogEntry, bool), ArchiveError>>,
         final_block: Option<FinalBlock>,
+        visit_entry: &mut EntryVisitor<'_>,
     ) -> Result<(), ArchiveError> {
         let mut block_check = final_block.map(BlockCheck::new);
         loop {
@@ -157,39 +247,48 @@ impl Replay {
                 )?;
             }
             let Some((entry, has_signatures)) = next else {
-                return Ok(());
+                break;
             };
-            self.add_entry(entry, has_signatures)?;
+            self.add_entry(&entry, has_signatures)?;
+            visit_entry(&entry)?;
         }
-    }
-
-    fn add_entry(&mut self, entry: LogEntry, has_signatures: bool) -> Result<(), ArchiveError> {
-        if has_signatures {
-            self.verifier.add_entry(&entry)?;
-        } else {
-            self.verifier.add_unsigned_entry(&entry)?;
-            self.unsigned_decision_count += 1;
+        if let Some(clock_reading) = block_check.and_then(|check| check.clock_reading) {
+            self.summary.set_block_time(clock_reading);
         }
-        self.removals.add_entry(&entry);
-        self.is_logged
-            .entry(entry.record.digest)
-            .and_modify(|is_logged| *is_logged = true);
-        if !entry.signed.decision.is_by_replicas() {
-            self.last_decision_time = entry.signed.decision.created_at;
-        }
-        self.last_entry = Some(entry);
         Ok(())
     }
 
+    fn add_entry(&mut self, entry: &LogEntry, has_signatures: bool) -> Result<(), ArchiveError> {
+        if has_signatures {
+            self.verifier.add_entry(entry)?;
+        } else {
+            self.verifier.add_unsigned_entry(entry)?;
+            self.summary.unsigned_decision_count += 1;
+        }
+        self.summary.add_entry(entry);
+        self.is_origin_authentic |= matches!(entry.signed.decision.command, Command::Restore(_));
+        self.is_logged
+            .entry(entry.record.digest)
+            .and_modify(|is_logged| *is_logged = true);
+        Ok(())
+    }
+
+    pub(super) fn into_verifier(self) -> Result<(LogVerifier, ArchiveSummary), ArchiveError> {
+        if self.verifier.get_head().sequence == 0 {
+            return Err(ArchiveError::EmptyLog);
+        }
+        if !self.is_origin_authentic
+            || *self.verifier.get_registry().get_first_bundle() != self.first_bundle
+        {
+            return Err(ArchiveError::CheckpointMismatch);
+        }
+        Ok((self.verifier, self.summary))
+    }
+
     pub(super) fn into_archive(self) -> Result<VerifiedArchive, ArchiveError> {
-        Ok(VerifiedArchive {
-            registry: self.verifier.into_registry(),
-            removals: self.removals,
-            last_entry: self.last_entry.ok_or(ArchiveError::EmptyLog)?,
-            last_decision_time: self.last_decision_time,
-            export_time: self.export_time,
-            unsigned_decision_count: self.unsigned_decision_count,
-        })
+        let (verifier, summary) = self.into_verifier()?;
+        let registry = verifier.into_registry();
+        Ok(VerifiedArchive { registry, summary })
     }
 }
 
@@ -214,7 +313,9 @@ fn check_continuity(
         head.sequence,
     );
     Err(match previous_end {
+        None if matches!(start, Start::Base(..)) => return Ok(()),
         Some((_, previous)) if previous.cluster != bundle.cluster => ArchiveError::UnrelatedPart,
+        Some(_) if matches!(start, Start::Base(..)) => ArchiveError::MisplacedState,
         _ if actual > expected => ArchiveError::MissingPart {
             first_sequence: expected + 1,
             last_sequence: actual,

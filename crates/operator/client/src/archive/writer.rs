@@ -1,15 +1,12 @@
 //! Writes one part to a temporary file, which replaces the output file only after verification.
 
-use std::fs::File;
 use std::io::{self, BufWriter, Seek, Write};
-use std::path::PathBuf;
 
 use flate2::write::DeflateEncoder;
 use flate2::{Compression, CrcWriter};
-use qlease_config::{OutputKind, resolve_output_file};
+use qlease_config::{OutputFile, OutputKind};
 use qlease_core::{EpochChange, WallTime};
-use qlease_registry::{LogEntry, LogHead};
-use tempfile::NamedTempFile;
+use qlease_registry::{LogEntry, LogHead, LogOrigin};
 
 use super::format::{
     BodyCheck, Checkpoint, CompactEntry, Header, MAGIC, Start, TIME_TRAILER_TAG, write_frame,
@@ -18,9 +15,7 @@ use super::reader::PartReader;
 use super::{ArchiveError, ExportOptions};
 
 pub(super) struct PartWriter {
-    frames: BufWriter<DeflateEncoder<CrcWriter<NamedTempFile>>>,
-    output_file: PathBuf,
-    output_directory: PathBuf,
+    frames: BufWriter<DeflateEncoder<CrcWriter<OutputFile>>>,
 }
 
 impl ExportOptions {
@@ -42,18 +37,16 @@ impl ExportOptions {
 }
 
 impl PartWriter {
+    /// Starts a part. Only a first one has an `origin`.
     pub(super) fn create(
         options: &ExportOptions,
         start: Start,
+        origin: Option<&LogOrigin>,
         epoch_changes: &[EpochChange],
         end: LogHead,
         checkpoint: Checkpoint,
     ) -> io::Result<Self> {
-        let output_file = resolve_output_file(&options.output_file, OutputKind::Archive)
-            .map_err(|error| error.cause)?;
-        let output_file = std::path::absolute(output_file)?;
-        let output_directory = output_file.parent().unwrap_or(&output_file).to_owned();
-        let mut file = NamedTempFile::new_in(&output_directory)?;
+        let mut file = OutputFile::create(&options.output_file, OutputKind::Archive)?;
         file.write_all(&encode_prefix(&BodyCheck::default()))?;
         // Signatures are incompressible, so a thorough search for matches would only take time.
         let level = Compression::new(if options.keeps_signatures { 1 } else { 6 });
@@ -71,11 +64,12 @@ impl PartWriter {
         for change in epoch_changes {
             write_frame(&mut frames, change)?;
         }
-        Ok(Self {
-            frames,
-            output_file,
-            output_directory,
-        })
+        if let Some(LogOrigin::Base(_, pages)) = origin {
+            pages
+                .iter()
+                .try_for_each(|page| write_frame(&mut frames, page))?;
+        }
+        Ok(Self { frames })
     }
 
     pub(super) fn write_entry(
@@ -111,10 +105,8 @@ impl PartWriter {
         check.size = file.stream_position()? - encode_prefix(&check).len() as u64;
         file.rewind()?;
         file.write_all(&encode_prefix(&check))?;
-        file.as_file().sync_all()?;
-        let result = verify_part(PartReader::open(&file.path().to_owned())?)?;
-        file.persist(self.output_file).map_err(io::Error::from)?;
-        File::open(self.output_directory)?.sync_all()?;
+        let result = verify_part(PartReader::open(&file.get_temporary_path().to_owned())?)?;
+        file.finish_file()?;
         Ok(result)
     }
 }

@@ -40,10 +40,13 @@ impl Client {
             let Some(record) = self.find_decision(*digest).await? else {
                 continue;
             };
-            let given = self.read_log_entry(record.sequence).await?;
-            if !is_revocation(&given) {
+            let Some(given) = self
+                .find_log_entry(record.sequence)
+                .await?
+                .filter(is_revocation)
+            else {
                 continue;
-            }
+            };
             let identity = get_change_identity(&given.signed.decision);
             for sequence in self
                 .narrow_by_author_and_reason(&other_sequences, &given)

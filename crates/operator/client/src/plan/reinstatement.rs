@@ -12,7 +12,6 @@ use qlease_registry::{
 use serde::Serialize;
 
 use super::{ChangePlan, UnappliedCause};
-use crate::inventory::UNCONFIRMED_REASON_SUFFIX;
 use crate::{Client, ClientError, InputError, Selector, format_time};
 
 /// Most revocations that a plan or an error describes. A restore of 1,000,000 robots takes fewer.
@@ -106,17 +105,10 @@ impl Client {
         }
         if selector.revoked_by.is_empty() {
             // The decisions into which one large change is split share their time, author and reason.
-            // All revocations that await confirmation are one change, whichever restore made them.
             let changes: BTreeSet<_> = plan
                 .revocations
                 .iter()
-                .map(|summary| {
-                    (!summary.reason.ends_with(UNCONFIRMED_REASON_SUFFIX)).then_some((
-                        &summary.created_at,
-                        &summary.author,
-                        &summary.reason,
-                    ))
-                })
+                .map(|summary| (&summary.created_at, &summary.author, &summary.reason))
                 .collect();
             if changes.len() + undescribed_count > 1 {
                 return Err(InputError::MixedRevocations(plan.revocations.clone()).into());
@@ -186,7 +178,17 @@ impl Client {
             .take(DESCRIBED_REVOCATION_COUNT_MAX);
         let reads = stream::iter(newest).map(
             |(Revocation { sequence, digest }, robot_count)| async move {
-                let entry = self.read_log_entry(sequence).await?;
+                let Some(entry) = self.find_log_entry(sequence).await? else {
+                    return Ok(RevocationSummary {
+                        digest,
+                        sequence,
+                        created_at: "an unknown time".into(),
+                        author: "an unknown operator".into(),
+                        person: None,
+                        reason: format!("decision {sequence} precedes this cluster's log"),
+                        robot_count,
+                    });
+                };
                 let (person, reason) = split_reason(&entry.signed.decision.reason);
                 Ok(RevocationSummary {
                     digest,

@@ -240,6 +240,7 @@ fn describe_response(response: &Response) -> String {
         | Response::DiskUsage(_)
         | Response::ZoneTable(_)
         | Response::SiteMap(_)
+        | Response::StatePage(..)
         | Response::SignedDirectory(_)
         | Response::Subscriptions(_) => "answered".into(),
         Response::Unavailable(cause) => format!("unavailable ({cause})"),

@@ -159,7 +159,7 @@ async fn only_a_backup_under_rules_version_3_omits_signatures() {
                 .unwrap();
             (
                 options.output_file.metadata().unwrap().len(),
-                part.archive.unwrap().unsigned_decision_count,
+                part.archive.unwrap().summary.unsigned_decision_count,
             )
         };
         cluster.enrol_robot("a").await;

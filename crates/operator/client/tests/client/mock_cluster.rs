@@ -71,15 +71,27 @@ impl MockCluster {
             rules_version,
             ..create_genesis(&keys.bundle, &signing_key, sites)
         };
+        let (registry, effects) = Registry::create(&genesis).unwrap();
+        Self::with_state(keys, registry, effects.changes).await
+    }
+
+    /// Starts a cluster whose stored records result from `changes`.
+    pub(crate) async fn with_state(
+        keys: TestCluster,
+        registry: Registry,
+        changes: Vec<RecordChange>,
+    ) -> Self {
+        let (signing_key, mut records) = (create_key(1), MemoryRecords::default());
+        records.apply_changes(changes);
         let state = Arc::new(Mutex::new(ClusterState {
             behaviours: [Behaviour::Correct; 7],
-            registry: Registry::create(&genesis).unwrap().0,
+            registry,
             submission_count: 0,
             request_counts: [0; 7],
             log_request_counts: [0; 7],
             concurrent_decision: None,
             keys: keys.clone(),
-            records: MemoryRecords::default(),
+            records,
             epoch_changes: Vec::new(),
         }));
         let mut addresses = Vec::new();
@@ -200,6 +212,7 @@ impl ClusterState {
             (_, Request::GetReceipt(digest)) => self.create_receipt(index, digest),
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
             (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
+            (_, Request::GetStatePage { .. }) => self.create_state_page(index),
             (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (
@@ -257,6 +270,20 @@ impl ClusterState {
             block.finish();
         }
         self.registry.get_configuration().version
+    }
+
+    /// The state has one page. A Byzantine replica signs it without the robots.
+    fn create_state_page(&self, index: usize) -> Response {
+        let mut builder = StatePageBuilder::default();
+        for (key, value) in self.records.scan_table(Table::State) {
+            if self.behaviours[index] != Behaviour::Byzantine || !key.starts_with(b"r/") {
+                assert_eq!(builder.add_record(key, value), Ok(true));
+            }
+        }
+        let page = builder.into_page();
+        let start = LogStart::new(self.registry.log_head()).add_page(&page);
+        let statement = StateStatement(self.keys.bundle.cluster, start);
+        Response::StatePage(page, Some(self.keys.identity_keys[index].sign(&statement)))
     }
 
     fn create_receipt(&self, index: usize, digest: DecisionDigest) -> Response {

@@ -10,7 +10,7 @@ use qlease_fixtures::{
     TestCluster, TestLog, create_enrol_action, create_genesis, create_key, create_robot_command,
     create_site, create_zones,
 };
-use qlease_registry::{Decision, RobotAction, SignedDecision, find_log_entry};
+use qlease_registry::{Decision, LogOrigin, RobotAction, SignedDecision, find_log_entry};
 
 /// Signing is randomized, so logs share a prefix only if they share these values.
 static DECISIONS: LazyLock<Vec<SignedDecision>> = LazyLock::new(|| {
@@ -61,13 +61,13 @@ fn create_directory(log: &TestLog, replica_index: usize) -> SurvivingLog {
                 .identity_key
                 .compute_fingerprint(),
         ),
-        genesis,
+        first_bundle: genesis.trust_bundle.clone(),
+        origin: LogOrigin::Genesis(genesis),
         epoch_changes: Vec::new(),
         last_blocks: log.blocks[log.blocks.len().saturating_sub(2)..].into(),
         head: log.registry.log_head(),
         has_dropped_commit: false,
         has_lost_progress_record: false,
-        last_running_time: None,
         read_entry: Box::new(move |sequence| {
             find_log_entry(&records, sequence)
                 .unwrap()
@@ -150,23 +150,6 @@ fn a_directory_without_its_progress_record_supplies_its_log_but_is_not_counted()
     let backup = create_backup([damaged, second, third]);
     assert_eq!(backup.tolerated_fault_count, None);
     assert_eq!(backup.part.unwrap().head, log.registry.log_head());
-}
-
-#[test]
-fn the_end_time_is_the_earliest_of_at_least_five_directories() {
-    let log = create_log(&[&[0], &[1]]);
-    for (times, expected) in [
-        (&[Some(9), Some(7), Some(8), Some(9), Some(9)][..], Some(7)),
-        (&[Some(9), Some(7), Some(8), Some(9)], None),
-        (&[Some(9), None, Some(8), Some(9), Some(9)], None),
-    ] {
-        let directories = times.iter().enumerate().map(|(index, time)| SurvivingLog {
-            last_running_time: time.map(WallTime),
-            ..create_directory(&log, index)
-        });
-        let archive = create_backup(directories).part.unwrap().archive.unwrap();
-        assert_eq!(archive.export_time, expected.map(WallTime), "{times:?}");
-    }
 }
 
 #[test]

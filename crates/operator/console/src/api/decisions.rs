@@ -8,8 +8,8 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::{Extension, Json};
-use futures::{StreamExt, future, stream};
-use qlease_client::inventory::{is_restore_reason, write_audit_csv};
+use futures::{StreamExt, stream};
+use qlease_client::inventory::write_audit_csv;
 use qlease_client::{
     AuditFilter, Client, ClientError, DecisionSearch, DecisionState, DecisionSummary,
 };
@@ -139,7 +139,7 @@ pub(super) async fn get_decision(state: SharedState, Path(text): Path<String>) -
 }
 
 /// An event's ID is `SEQUENCE-CLUSTER`, so a stream resumes even on another console, but never in
-/// the log of a recovered cluster, whose sequences start anew.
+/// the log of a recovered cluster, which has other decisions after the backup's.
 pub(super) async fn stream_events(
     state: SharedState,
     Extension(signer): Extension<Signer>,
@@ -152,7 +152,6 @@ pub(super) async fn stream_events(
         (None, Some(text)) => Some(parse_event_id("after", text.as_bytes())?),
         (None, None) => None,
     };
-    let is_bare_sequence = matches!(position, Some((1.., None)));
     let after = match position {
         Some((sequence, Some(actual))) if actual == cluster_id.to_string() => sequence,
         Some((_, Some(actual))) => {
@@ -163,8 +162,11 @@ pub(super) async fn stream_events(
         Some((0, None)) => 0,
         Some((sequence, None)) => {
             check_sequence(&state.client, sequence).await?;
-            let mut detector = state.restore_detector.lock().await;
-            if detector.detect_restore(&state.client).await? {
+            let restores = state.client.get_lineage().await?.restores;
+            if restores
+                .first()
+                .is_some_and(|restore| sequence > restore.source_head.sequence)
+            {
                 return Err(ApiError::UnknownEvent(format!(
                     "sequence {sequence} is ambiguous in a recovered cluster, expected an event's whole ID"
                 )));
@@ -188,11 +190,7 @@ pub(super) async fn stream_events(
             }
         },
     );
-    // A restore can begin after the check above. The follower's next request then gets the error.
-    let decisions = batches.flatten().take_while(move |decision| {
-        future::ready(!(is_bare_sequence && is_restore_reason(&decision.reason)))
-    });
-    let events = decisions.map(move |decision| {
+    let events = batches.flatten().map(move |decision| {
         Event::default()
             .event("decision")
             .id(format_id(decision.sequence))
@@ -273,7 +271,11 @@ async fn read_decisions_after(
     if head_sequence <= after {
         return Ok(Vec::new());
     }
-    client
-        .list_decisions(after + 1, head_sequence.min(after + EVENT_BATCH_SIZE))
-        .await
+    let list_decisions =
+        |after| client.list_decisions(after + 1, head_sequence.min(after + EVENT_BATCH_SIZE));
+    let decisions = list_decisions(after).await?;
+    if !decisions.is_empty() {
+        return Ok(decisions);
+    }
+    list_decisions(client.get_start_sequence().await?.max(after)).await
 }

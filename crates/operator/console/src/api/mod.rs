@@ -13,7 +13,6 @@ use axum::Router;
 use axum::extract::{FromRequest, FromRequestParts, OriginalUri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use qlease_client::inventory::RestoreDetector;
 use qlease_client::{Client, DiskForecast};
 use tokio::sync::watch;
 
@@ -37,7 +36,6 @@ pub(crate) struct ApiState {
     pub(crate) pending_errors: watch::Receiver<Vec<String>>,
     pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
-    pub(crate) restore_detector: tokio::sync::Mutex<RestoreDetector>,
 }
 
 impl ApiState {

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use qlease_core::{Digest, RobotId, SiteId};
 
+use crate::base_state::read_base_page;
 use crate::limits::{
     HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_KEY_COUNT_MAX, PAGE_ROBOT_COUNT_MAX,
     PAGE_SIZE_BYTES, SCANNED_ROBOT_COUNT_MAX,
@@ -99,10 +100,12 @@ impl Registry {
             }
             Query::LogMatches(search) => match search.filter.validate() {
                 Ok(()) => search
-                    .find_matches(self.log_head.sequence, source)?
+                    .find_matches(self.get_start_sequence(), self.log_head.sequence, source)?
                     .map(QueryResult::LogMatches),
                 Err(error) => return Ok(Response::Rejected(Rejection::Invalid(error.to_string()))),
             },
+            Query::Lineage => Some(QueryResult::Lineage(self.lineage.clone())),
+            Query::BasePage(index) => Some(QueryResult::BasePage(read_base_page(source, *index)?)),
             Query::LogHead => Some(QueryResult::LogHead(self.log_head)),
             Query::LogEntries {
                 first_sequence,
@@ -201,7 +204,7 @@ impl Registry {
             .map_or(0, |record| record.last_sequence);
         let mut events = Vec::new();
         let mut read_bytes = 0;
-        while sequence != 0
+        while sequence > self.get_start_sequence()
             && events.len() < HISTORY_EVENT_COUNT_MAX
             && read_bytes < HISTORY_READ_SIZE_MAX
         {
@@ -248,6 +251,9 @@ impl Registry {
         last_sequence: u64,
         source: &dyn RecordSource,
     ) -> Result<Option<QueryResult>, StorageError> {
+        if first_sequence.max(1) <= self.get_start_sequence() {
+            return Ok(Some(QueryResult::LogStart(self.get_start_sequence())));
+        }
         let mut sequences = first_sequence.max(1)..=last_sequence.min(self.log_head.sequence);
         let mut entries = Vec::new();
         let mut page_bytes = 0;

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use qlease_client::archive::{ExportOptions, ExportedPart, VerifiedArchive, verify_archive};
+use qlease_client::archive::{
+    ArchiveError, ExportOptions, ExportedPart, PartError, VerifiedArchive, verify_archive,
+};
 use qlease_client::format_time;
 use qlease_config::read_trust_bundle;
 use qlease_core::TrustBundle;
@@ -26,7 +28,7 @@ pub struct ExportArguments {
 pub struct ArchiveArguments {
     /// The file from `qlease audit export` or `qlease backup create`, then each one made with --after
     #[arg(value_name = "FILE", required = true)]
-    files: Vec<PathBuf>,
+    pub files: Vec<PathBuf>,
     /// A trust bundle of the cluster that wrote the files [default: that of --config]
     #[arg(long = "trust-bundle", value_name = "FILE")]
     trust_bundle_file: Option<PathBuf>,
@@ -43,16 +45,22 @@ impl ExportArguments {
 }
 
 impl ArchiveArguments {
+    pub fn load_bundle(&self, session: &SessionArguments) -> anyhow::Result<TrustBundle> {
+        load_trust_bundle(self.trust_bundle_file.as_deref(), session)
+    }
+
     pub fn read_archive(&self, session: &SessionArguments) -> anyhow::Result<VerifiedArchive> {
-        let bundle = load_trust_bundle(self.trust_bundle_file.as_deref(), session)?;
-        verify_files(&self.files, &bundle)
+        verify_archive(&self.files, &self.load_bundle(session)?)
+            .map_err(|error| name_part_file(&self.files, error))
     }
 }
 
-pub fn verify_files(paths: &[PathBuf], bundle: &TrustBundle) -> anyhow::Result<VerifiedArchive> {
-    verify_archive(paths, bundle).map_err(|error| {
-        anyhow::Error::new(error.cause).context(paths[error.index].display().to_string())
-    })
+/// Adds the name of the invalid one of `paths` to `error`. A failed request concerns none of them.
+pub fn name_part_file(paths: &[PathBuf], error: PartError) -> anyhow::Error {
+    match error.cause {
+        ArchiveError::Client(cause) => cause.into(),
+        cause => anyhow::Error::new(cause).context(paths[error.index].display().to_string()),
+    }
 }
 
 pub fn load_trust_bundle(
@@ -66,7 +74,7 @@ pub fn load_trust_bundle(
 }
 
 pub async fn export_archive(
-    options: ExportOptions,
+    options: &ExportOptions,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
     let progress_bar = create_progress_bar(0, "decisions");
@@ -76,13 +84,17 @@ pub async fn export_archive(
     };
     let part = session
         .client
-        .export_archive(&options, show_progress)
+        .export_archive(options, show_progress)
         .await
         .with_context(|| format!("cannot export to {}", options.output_file.display()))?;
     drop(progress_bar);
-    let (summary, text) = describe_part(&part);
-    session.output.print_outcome(&summary, || text);
+    print_part(&part, session.output);
     Ok(())
+}
+
+pub fn print_part(part: &ExportedPart, output: OutputFormat) {
+    let (summary, text) = describe_part(part);
+    output.print_outcome(&summary, || text);
 }
 
 pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow::Result<()> {
@@ -102,7 +114,9 @@ pub fn describe_part(part: &ExportedPart) -> (Value, String) {
     };
     summary["written_decision_count"] = part.decision_count.into();
     let earlier_count = part.head.sequence - part.decision_count;
-    if earlier_count > 0 {
+    let start_sequence =
+        (part.archive.as_ref()).map_or(0, |archive| archive.registry.get_start_sequence());
+    if earlier_count > start_sequence {
         let written_count = format_count(part.decision_count as usize, "decision");
         text = format!(
             "Wrote and verified {written_count}. Keep the earlier parts, which hold the first {earlier_count}.\n{text}"
@@ -112,33 +126,41 @@ pub fn describe_part(part: &ExportedPart) -> (Value, String) {
 }
 
 fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
-    let registry = &archive.registry;
-    let head = registry.log_head();
-    let last_decision_at = format_time(archive.last_decision_time);
-    let exported_at = archive.export_time.map(format_time);
-    let summary = json!({
+    let VerifiedArchive { registry, summary } = archive;
+    let (head, start_sequence) = (registry.log_head(), registry.get_start_sequence());
+    let last_decision_at = summary.last_decision_time.map(format_time);
+    let ends_at = summary.get_end_time().map(format_time);
+    let values = json!({
         "cluster_id": registry.get_trust_bundle().cluster,
         "decision_count": head.sequence,
-        "unsigned_decision_count": archive.unsigned_decision_count,
+        "omitted_decision_count": start_sequence,
+        "unsigned_decision_count": summary.unsigned_decision_count,
         "log_hash": head.log_hash,
         "last_decision_at": last_decision_at,
-        "exported_at": exported_at,
-        "replica_fingerprints": archive.removals.get_replica_keys(),
+        "exported_at": summary.export_time.map(format_time),
+        "ends_at": ends_at,
+        "replica_fingerprints": summary.identity_keys,
         "site_count": registry.iter_sites().len(),
         "robot_count": registry.iter_robots().len(),
     });
-    let signers = match archive.unsigned_decision_count {
+    let signers = match summary.unsigned_decision_count + start_sequence {
         0 => "a quorum of replicas, and each decision's operators",
         _ => "a quorum of replicas; only `qlease audit export` keeps all those of operators",
     };
-    let exported_at = exported_at.as_deref().unwrap_or("not recorded");
-    let text = format!(
-        "Verified {} of cluster {}, with {} and {}.\nExported:      {exported_at}\nLast decision: {last_decision_at}, by its author's clock\nLog hash:      {}\nSignatures:    {signers}",
+    let [ends_at, last_decision_at] =
+        [&ends_at, &last_decision_at].map(|time| time.as_deref().unwrap_or("not recorded"));
+    let mut text = format!(
+        "Verified {} of cluster {}, with {} and {}.\nEnds at:       {ends_at}\nLast decision: {last_decision_at}\nLog hash:      {}\nSignatures:    {signers}",
         format_count(head.sequence as usize, "decision"),
         registry.get_trust_bundle().cluster,
         format_count(registry.iter_sites().len(), "site"),
         format_count(registry.iter_robots().len(), "robot"),
         head.log_hash
     );
-    (summary, text)
+    if start_sequence > 0 {
+        text += &format!(
+            "\nThe file has the state after decision {start_sequence}, and not the log up to it."
+        );
+    }
+    (values, text)
 }

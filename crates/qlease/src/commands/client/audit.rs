@@ -54,7 +54,7 @@ pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> a
     match command {
         AuditCommand::List(arguments) => list_decisions(&arguments, &session.connect()?).await,
         AuditCommand::Export(arguments) => {
-            export_archive(arguments.into_options(true), &session.connect()?).await
+            export_archive(&arguments.into_options(true), &session.connect()?).await
         }
         AuditCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)

@@ -228,22 +228,13 @@ fn check_config_reload(cluster: &TestCluster, agent: &mut TestAgent) {
 
 fn check_restore(cluster: TestCluster, agent: &mut TestAgent) {
     cluster.run_for_json("backup create --out backup.archive");
-    cluster
-        .run_command("cluster export-bundle --out old.toml")
-        .assert_success();
     // A new cluster that reused these ports would not give `agent` new gateway addresses.
     let gateways = [0, 1].map(|index| Node::Gateway { site: 0, index });
     cluster.nodes.kill_nodes(&gateways);
     let _sockets =
         gateways.map(|node| wait_for_ok(|| UdpSocket::bind(cluster.nodes.get_address(node))));
-    let directory = { cluster }.directory;
-    let (cluster, path) = (
-        TestCluster::start_without_site(),
-        directory.path().display(),
-    );
-    cluster.run_for_json(&format!(
-        "backup restore {path}/backup.archive --trust-bundle {path}/old.toml --assume-no-later-revocations --yes"
-    ));
+    let cluster = cluster.restore_backup("backup.archive");
+    let path = cluster.directory.path().display();
     agent.config.gateways = cluster.nodes.get_operator_config().gateways["north"].clone();
     agent.write_config();
     agent.wait_for_status(|status| {

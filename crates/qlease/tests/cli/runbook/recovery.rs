@@ -1,12 +1,14 @@
 //! The sections about a lost quorum, a stolen operator key and a lost cluster.
 
 use std::fs;
+use std::path::Path;
+use std::process::Command;
 
 use qlease_cluster::Node;
 
 use super::{Incident, find_digest};
 use crate::environment::{TestAgent, assert_contains, write_setting};
-use crate::harness::TestCluster;
+use crate::harness::{PROGRAM, TestCluster};
 
 #[test]
 #[ignore = "run by .ci/steps/52-runbook"]
@@ -121,44 +123,40 @@ fn restored_cluster_serves_only_confirmed_robots() {
     robot.wait_for_lease(false);
     incident.run_in_terminal("qlease status", 5);
 
-    // The `restore` tests of the client and of the command line check the refusals.
-    incident.section.cover_passage("1. Shut down", 2);
-    let old_directory = { incident.cluster }.directory;
-    incident.cluster = TestCluster::start_without_site();
-    incident.wait_for_all_replicas();
-    for (source, destination) in [
-        ("backup.archive", "backup.archive"),
-        ("trust-bundle.toml", "old-trust-bundle.toml"),
-    ] {
-        fs::copy(
-            old_directory.path().join(source),
-            incident.get_path(destination),
-        )
-        .unwrap();
+    incident.section.cover_passage("1. Shut down", 1);
+    incident.section.cover_passage("It prints the backup's", 3);
+    let directory = incident.cluster.discard_replicas();
+    let command = incident.section.take_command("qlease init cluster");
+    let program_directory = Path::new(PROGRAM).parent().unwrap().display();
+    for _ in 0..2 {
+        let script = format!("PATH={program_directory}:$PATH; {command} 2>&1");
+        let output = Command::new("sh")
+            .args(["-c", &script])
+            .current_dir(&directory)
+            .output()
+            .unwrap();
+        let text = String::from_utf8(output.stdout).unwrap();
+        assert!(output.status.success(), "{text}");
+        assert_contains(&text, "the backup ends at");
+        assert_contains(&text, "Operators: admin");
     }
 
-    incident.section.cover_passage("2. With the new", 0);
-    incident
-        .section
-        .cover_passage("No robot is active afterwards", 3);
-    incident.run_command("qlease backup restore", 0);
-    incident.set_placeholder("unconfirmed.txt", "second.txt");
-    incident.run_command("qlease backup restore", 0);
-    incident.placeholders.clear();
-    incident.run_in_terminal("cmp unconfirmed.txt second.txt", 0);
+    incident.section.cover_passage("2. Run `init replica`", 1);
+    incident.cluster = TestCluster::start_from_genesis(directory);
+    incident.wait_for_all_replicas();
     assert_eq!(incident.cluster.list_ids("--status active"), "");
 
-    // The `restore` tests of the client and of the command line check this passage.
-    incident.section.cover_passage("Each revocation keeps", 2);
     incident
         .section
-        .cover_passage("3. From your incident records", 1);
-    incident.run_in_terminal("sed -i /^stolen$/d unconfirmed.txt", 0);
+        .cover_passage("3. From your incident records", 2);
+    incident.run_in_terminal("sed -i /^stolen$/d unconfirmed-robots.txt", 0);
     incident.section.cover_passage("4. Run", 1);
     incident.run_command("qlease robot reinstate", 0);
     assert_eq!(incident.cluster.list_ids("--status active"), "robot-17");
 
-    incident.section.cover_passage("5. Add the operators", 2);
+    incident
+        .section
+        .cover_passage("5. Install the new trust bundle", 3);
     fs::copy(
         incident.get_path("trust-bundle.toml"),
         robot.directory.join("trust-bundle.toml"),
@@ -171,35 +169,9 @@ fn restored_cluster_serves_only_confirmed_robots() {
         Vec::from_iter(gateways.iter().map(ToString::to_string)),
     );
     incident.run_command("qlease site set-gateways", 0);
-
-    incident.section.cover_passage("6. A restore registers", 1);
-    let old_path = old_directory.path().display();
-    incident
-        .cluster
-        .nodes
-        .kill_nodes(&[0, 1].map(|index| Node::Gateway { site: 0, index }));
-    robot.wait_for_lease(false);
-    incident.run_in_terminal(&format!("cp -af {old_path}/gateway-* ."), 0);
-    incident.cluster.nodes.start_all().unwrap();
-    incident.run_command("qlease gateway-key add", 0);
     robot.wait_for_lease(true);
 
-    incident
-        .section
-        .cover_passage("`--assume-no-later-revocations`", 2);
-    drop(incident.cluster);
-    incident.cluster = TestCluster::start_without_site();
-    incident.set_placeholder("backup.archive", format!("{old_path}/backup.archive"));
-    incident.set_placeholder(
-        "old-trust-bundle.toml",
-        format!("{old_path}/trust-bundle.toml"),
-    );
-    incident.set_placeholder("--unconfirmed-out", "--assume-no-later-revocations");
-    incident.set_placeholder("unconfirmed.txt", "");
-    incident.run_command("qlease backup restore", 0);
-    assert_eq!(
-        incident.cluster.list_ids("--status active"),
-        "robot-17 stolen"
-    );
+    // `surviving_directories_extend_a_backup_by_the_later_revocations` passes the option.
+    incident.section.cover_passage("In step 1", 2);
     incident.assert_covered();
 }

@@ -15,7 +15,7 @@ use serde_json::Value;
 use super::Incident;
 use super::page::Section;
 use crate::environment::{Mount, assert_contains, copy_directory, write_setting};
-use crate::harness::{PROGRAM, TestCluster};
+use crate::harness::PROGRAM;
 
 const DEPLOYMENT: &str = include_str!("../../../../../docs/deployment.md");
 const REPLICA_UNIT: &str = include_str!("../../../../../deploy/systemd/qlease-replica.service");
@@ -103,11 +103,11 @@ fn failed_replica_rejoins_after_each_remedy() {
     incident
         .section
         .cover_passage("| No replica has a complete audit log |", 4);
-    let export_command = incident.section.take_command("qlease robot export");
+    let backup_command = incident.section.take_command("qlease backup create");
     incident.assert_covered();
     // A host with few cores permits one cluster at a time.
     drop(incident);
-    move_robots_after_audit_gap(&export_command);
+    restore_after_audit_gap(&backup_command);
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn damage_file(incident: &Incident, name: &str) {
 }
 
 /// Damages the same audit entry on all replicas of another cluster, which cannot be repaired.
-fn move_robots_after_audit_gap(export_command: &str) {
+fn restore_after_audit_gap(backup_command: &str) {
     let incident = Incident::start("A replica is down");
     incident.cluster.import_robots();
     let log_files = [0, 1, 2, 3, 4, 5, 6].map(|index| {
@@ -222,13 +222,9 @@ fn move_robots_after_audit_gap(export_command: &str) {
         status["has_quorum"] == true && status.to_string().contains("complete audit log")
     });
     incident.run_in_terminal("qlease robot revoke r1 --reason test --timeout 60", 0);
-    incident.run_in_terminal(&format!("{export_command} > export.csv"), 0);
-    let export = fs::read_to_string(incident.get_path("export.csv")).unwrap();
-    drop(incident);
+    incident.run_in_terminal(backup_command, 0);
 
-    let new_cluster = TestCluster::start();
-    new_cluster.write_file("export.csv", &export);
-    new_cluster.run_for_json("robot import export.csv --yes");
+    let new_cluster = incident.cluster.restore_backup("state.archive");
     assert_eq!(new_cluster.list_ids("--status revoked"), "r0 r1");
     assert_eq!(new_cluster.list_ids("--status active"), "r2 r3");
 }

@@ -3,7 +3,7 @@
 //! The state has the result of each decision, whose hash authenticates its entry. So unlike a
 //! snapshot, a repair needs no f + 1 complete logs: one intact copy of each entry is enough.
 
-use qlease_core::{MonotonicTime, ReplicaId, codec};
+use qlease_core::{ClusterId, MonotonicTime, ReplicaId, codec};
 use qlease_registry::{LogEntry, encode_log_key};
 
 use super::context::Context;
@@ -117,13 +117,15 @@ pub(super) fn store_entries(
         return Ok(());
     }
     let (view, mut writes) = (context.storage.open_view()?, Vec::new());
-    let mut last_written_key = None;
+    let (cluster_id, mut last_written_key) = (context.options.trust_bundle.cluster, None);
     let keys = (u64::from(chunk.index - AUDIT_ENTRIES_FLAG)..).map(encode_log_key);
     for (key, (_, value)) in keys.zip(chunk.records) {
-        if !is_authentic(&*view, key, &value)? {
+        if !is_authentic(&*view, cluster_id, key, &value)? {
             break;
         }
-        if read_intact_record(&*view, Table::Audit, &key)?.as_ref() != Some(&value) {
+        // An inherited entry is authentic with or without its signatures, so an intact one is never replaced.
+        let stored = read_intact_record(&*view, Table::Audit, &key)?.unwrap_or_default();
+        if !is_authentic(&*view, cluster_id, key, &stored)? {
             writes.push(Write::Put(Table::Audit, key.into(), value));
             last_written_key = Some(key);
         }
@@ -146,11 +148,17 @@ pub(super) fn store_entries(
     Ok(())
 }
 
-fn is_authentic(view: &dyn View, key: [u8; 8], value: &[u8]) -> Result<bool, StorageError> {
+fn is_authentic(
+    view: &dyn View,
+    cluster_id: ClusterId,
+    key: [u8; 8],
+    value: &[u8],
+) -> Result<bool, StorageError> {
     let Ok(entry) = decode_record::<LogEntry>(value) else {
         return Ok(false);
     };
     Ok(encode_log_key(entry.record.sequence) == key
+        && entry.is_storable_in(cluster_id)
         && entry.verify_hashes().is_ok()
         && find_result(view, &entry.record.digest.0)? == Some(codec::encode(&entry.record)))
 }

@@ -1,11 +1,11 @@
-//! Checks that the stored audit log is the whole hash chain from the genesis state to the log's head.
+//! Checks that the stored audit log is the whole hash chain from its start to the log's head.
 //!
 //! Only this check marks the log as complete. It also repeats on a complete log, so that damage is
 //! repaired while the peers still have intact copies.
 
 use std::time::Duration;
 
-use qlease_core::{Digest, MonotonicTime};
+use qlease_core::MonotonicTime;
 use qlease_registry::{LogEntry, LogHead, Registry, encode_log_key};
 
 use super::records::{decode_record, read_intact_record};
@@ -89,11 +89,9 @@ impl AuditVerifier {
         view: &dyn View,
         registry: &Registry,
     ) -> Result<Verdict, StorageError> {
-        let head = self.verified_head.get_or_insert_with(|| LogHead {
-            sequence: 0,
-            log_hash: registry.get_genesis().compute_hash(),
-            decision_digest: Digest::ZERO,
-        });
+        let head = self
+            .verified_head
+            .get_or_insert_with(|| registry.compute_start_head());
         let mut read_size = 0;
         while head.sequence < registry.log_head().sequence {
             if read_size >= STEP_READ_SIZE {

@@ -19,6 +19,7 @@ use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
 use super::search_index::IndexedRecords;
+use super::state_export::StateExports;
 use crate::ReplicaError;
 use crate::event::{LedgerEvent, Requester};
 
@@ -49,6 +50,7 @@ pub(super) struct RequestScope<'a> {
 #[derive(Default)]
 pub(super) struct Clients {
     next_removed_author_at: MonotonicTime,
+    pub(super) state_exports: StateExports,
 }
 
 impl Clients {
@@ -133,6 +135,16 @@ impl Clients {
             Request::GetDiskUsage => {
                 Some(Response::DiskUsage(scope.context.metrics.get_disk_usage()))
             }
+            Request::GetStatePage { sequence, index } => Some(match scope.phase.get_registry() {
+                Some(registry) => (self.state_exports).create_response(
+                    scope.context,
+                    registry,
+                    now,
+                    sequence,
+                    index,
+                )?,
+                None => create_stateless_response(),
+            }),
             Request::GetStatus => return Ok(RequestOutcome::ReportStatus),
             Request::Query(query) => Some(self.answer_query(scope, now, requester, &query)?),
         };

@@ -109,6 +109,11 @@ impl Context {
     ) -> Result<(), ReplicaError> {
         let registry = phase.get_registry().filter(|_| self.disk.has_audit_log);
         let head_sequence = registry.map_or(0, |registry| registry.log_head().sequence);
+        (self.search_index).skip_entries(
+            phase
+                .get_registry()
+                .map_or(0, |registry| registry.get_start_sequence()),
+        );
         let result = self
             .search_index
             .advance_index(&mut *self.storage, head_sequence, now);

@@ -45,12 +45,14 @@ mod recent_updates;
 mod reconfiguration;
 mod records;
 mod recovery;
+mod restored_storage;
 mod results;
 mod search_index;
 mod sessions;
 mod snapshot;
 mod startup;
 mod state;
+mod state_export;
 mod status;
 mod stored_log;
 mod transfer;
@@ -83,6 +85,7 @@ use self::phase::Phase;
 use self::proposal_transfer::ProposalTransfer;
 use self::reconfiguration::Reconfiguration;
 use self::recovery::{Recovery, Stage};
+pub use self::restored_storage::RestoredStorage;
 use self::snapshot::{SnapshotInstaller, SnapshotServer};
 pub use self::state::initialize_storage;
 pub(crate) use self::state::is_initialized;
@@ -227,6 +230,7 @@ impl Ledger {
         let is_heartbeat_due = self.heartbeat_timer.poll_heartbeat(now);
         self.context.store_progress(&self.phase, is_heartbeat_due)?;
         if is_heartbeat_due {
+            self.clients.state_exports.close_idle_exports(now);
             if self.reconfiguration.get_keys().has_update_failed() {
                 self.reconfiguration.update_key_store(&self.context);
             }

@@ -46,6 +46,16 @@ impl SearchIndex {
         })
     }
 
+    /// Starts the index after `start_sequence`, up to which the log has no entry.
+    pub(super) fn skip_entries(&mut self, start_sequence: u64) {
+        if self.get_last_sequence() < start_sequence {
+            *self = Self {
+                stored_sequence: start_sequence,
+                ..Self::default()
+            };
+        }
+    }
+
     /// Indexes `entry` if its `sequence` is the next. The result must be committed before a search.
     pub(super) fn add_entry(&mut self, sequence: u64, entry: &LogEntry) -> Vec<Write> {
         if sequence != self.get_last_sequence() + 1 {

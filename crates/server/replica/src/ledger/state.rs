@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
 use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
-use qlease_core::{Digest, Height, SiteHeader, SiteId, codec};
+use qlease_core::{Digest, Height, SiteHeader, SiteId, TrustBundle, codec};
 use qlease_registry::{
     DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
     encode_log_key,
@@ -32,7 +32,7 @@ const STAGED_BYTES_MIN: usize = 1 << 20;
 
 /// Writes the first state of a new cluster to `storage`, and returns false if it is not empty.
 ///
-/// R6: this is the only way for a replica to get state without its peers.
+/// R6: this and a restore are the only ways for a replica to get state without its peers.
 pub fn initialize_storage(
     storage: &mut dyn Storage,
     genesis: &Genesis,
@@ -41,21 +41,47 @@ pub fn initialize_storage(
         return Ok(false);
     }
     let view = storage.open_view()?;
+    let mut writes = create_leftover_deletions(&*view)?;
     let changes = Registry::create(genesis)?.1.changes;
-    let mut writes = RegistryRecords::new(view).create_writes(changes, genesis.rules_version)?;
+    writes.extend(RegistryRecords::new(view).create_writes(changes, genesis.rules_version)?);
+    writes.extend(create_start_writes(
+        &Tip::genesis(genesis.compute_hash()),
+        &genesis.trust_bundle,
+    ));
+    storage.commit(writes)?;
+    Ok(true)
+}
+
+/// Creates the writes that delete what an interrupted initialization has written.
+pub(super) fn create_leftover_deletions(view: &dyn View) -> Result<Vec<Write>, StorageError> {
+    let mut writes = Vec::new();
+    for table in [
+        Table::State,
+        Table::Audit,
+        Table::Results,
+        Table::DigestIndex,
+    ] {
+        view.scan(table, &[], &mut |_, _| {
+            writes.push(Write::Clear(table));
+            ControlFlow::Break(())
+        })?;
+    }
+    Ok(writes)
+}
+
+/// Creates the writes that complete the first state of the cluster with `bundle`.
+pub(super) fn create_start_writes(tip: &Tip, bundle: &TrustBundle) -> [Write; 3] {
     let status = DiskStatus {
         has_state: true,
         has_audit_log: true,
         has_votes: true,
         ..DiskStatus::default()
     };
-    writes.extend([
-        TIP.create_write(&Tip::genesis(genesis.compute_hash())),
-        BUNDLES.create_epoch_write(genesis.trust_bundle.epoch, &genesis.trust_bundle),
+    [
+        TIP.create_write(tip),
+        BUNDLES.create_epoch_write(bundle.epoch, bundle),
         DISK_STATUS.create_write(&status),
-    ]);
-    storage.commit(writes)?;
-    Ok(true)
+    ]
 }
 
 /// Returns whether `storage` has a first state, or a replica has begun to fetch one.

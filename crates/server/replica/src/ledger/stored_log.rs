@@ -4,11 +4,11 @@ use std::path::Path;
 
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Digest, Epoch, EpochChange, Height};
-use qlease_registry::{LogEntry, Registry};
+use qlease_registry::{LogEntry, LogOrigin, Registry};
 
 use super::block_store::{read_blocks, read_log_entry};
 use super::progress_record::ProgressRecord;
-use super::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES};
+use super::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES, RegistryRecords};
 use super::state::State;
 use crate::ReplicaError;
 use crate::storage::{DiskStorage, Storage, StorageError, View};
@@ -45,6 +45,12 @@ impl StoredLog {
     /// Returns the stored state, with the genesis state and the log's head.
     pub fn get_registry(&self) -> &Registry {
         &self.state.registry
+    }
+
+    /// Reads the state from which the log replays.
+    pub fn read_origin(&self) -> Result<LogOrigin, ReplicaError> {
+        let records = RegistryRecords::new(self.storage.open_view()?);
+        Ok(self.state.registry.read_origin(&records)?)
     }
 
     /// Returns the fingerprint of the identity key that last used the directory.

@@ -5,7 +5,6 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use qlease_core::WallTime;
 use qlease_registry::DiskUsage;
 
 use crate::metrics::Metrics;
@@ -32,14 +31,6 @@ pub fn read_disk_usage(path: &Path) -> std::io::Result<DiskUsage> {
         available_bytes: statistics.f_bavail * statistics.f_frsize,
         growth_bytes_per_day: 0,
     })
-}
-
-/// Returns a time at which a replica ran on `data_directory`, at most an hour before it stopped.
-pub fn read_last_sample_time(data_directory: &Path) -> Option<WallTime> {
-    // The directory may be a copy on another file system.
-    let (_, samples) = read_sample_file(data_directory)?;
-    let (time_s, _) = samples.last()?;
-    time_s.checked_mul(1_000_000).map(WallTime)
 }
 
 /// Returns the file system's ID and the samples, unless the file is unreadable.
@@ -190,19 +181,13 @@ mod tests {
         estimator.store_samples(path, previous_id).unwrap();
         let mut estimator = GrowthEstimator::load(path, 2 * DAY);
         assert_eq!(estimator.add_measurement(2 * DAY, 1 << 40), 0);
-        assert_eq!(read_last_sample_time(path), Some(WallTime(0) + DAY));
     }
 
     #[test]
     fn a_measurement_stores_its_sample() {
         let directory = tempfile::tempdir().unwrap();
         let mut estimator = GrowthEstimator::default();
-        assert_eq!(read_last_sample_time(directory.path()), None);
         estimator.measure_directory(directory.path(), DAY).unwrap();
-        assert_eq!(
-            read_last_sample_time(directory.path()),
-            Some(WallTime::default() + DAY)
-        );
         assert_eq!(estimator.0.len(), 1);
         assert_eq!(GrowthEstimator::load(directory.path(), DAY).0, estimator.0);
     }

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio_util::sync::CancellationToken;
 
-pub use self::disk_usage::{read_disk_usage, read_last_sample_time};
+pub use self::disk_usage::read_disk_usage;
 pub use self::environment::{Environment, SystemEnvironment};
 use self::network::{Dispatcher, Network};
 pub use self::router::Router;

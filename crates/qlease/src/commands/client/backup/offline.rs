@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use qlease_client::archive::{ExportOptions, OfflineBackup, SurvivingLog, create_offline_backup};
 use qlease_replica::storage::StorageError;
-use qlease_replica::{ReplicaError, StoredLog, read_last_sample_time};
+use qlease_replica::{ReplicaError, StoredLog};
 use serde_json::json;
 
 use crate::commands::client::archive::{describe_part, load_trust_bundle};
@@ -79,14 +79,14 @@ fn open_log(data_directory: &Path) -> Result<Option<SurvivingLog>, ReplicaError>
         return Ok(None);
     };
     Ok(Some(SurvivingLog {
-        genesis: log.get_registry().get_genesis().clone(),
+        origin: log.read_origin()?,
+        first_bundle: log.get_registry().get_first_bundle().clone(),
         epoch_changes: log.list_epoch_changes()?,
         last_blocks: log.read_last_blocks()?,
         head: log.get_registry().log_head(),
         owner: log.get_owner().filter(|_| log.has_rejoined()),
         has_dropped_commit: log.has_dropped_commit(),
         has_lost_progress_record: log.has_lost_progress_record(),
-        last_running_time: read_last_sample_time(data_directory),
         read_entry: Box::new(move |sequence| {
             log.read_entry(sequence)
                 .map_err(|error| describe_error(error.into()))

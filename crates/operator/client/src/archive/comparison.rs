@@ -1,0 +1,125 @@
+//! Finds the decisions of a backup that a restored cluster lacks.
+//!
+//! A cluster has one log, and each decision names its cluster. So a decision is common to two logs
+//! exactly if the restored one has that cluster's log up to its sequence. Nothing is merged: the two logs
+//! cannot show whether a decision that adds trust is still right, and a revocation can be lifted.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use qlease_core::{Digest, RobotId, TrustBundle};
+use qlease_registry::{LogEntry, RobotAction};
+
+use super::replay::replay_archive;
+use super::{ArchiveError, PartError, PartSource};
+use crate::{Client, DecisionSummary, SiteDirectory};
+
+/// The decisions of a backup after the last one that the cluster has too.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct BackupDifference {
+    /// The sequence of the last common decision.
+    pub common_sequence: u64,
+    /// The later decisions, oldest first.
+    pub decisions: Vec<DecisionSummary>,
+    /// The robots from which they removed trust, except by a revocation that they also lifted.
+    pub removed_robot_ids: BTreeSet<RobotId>,
+    /// The cluster's operators that they removed.
+    pub removed_operators: Vec<String>,
+    /// The cluster's gateway keys that they withdrew.
+    pub withdrawn_gateway_keys: Vec<Digest>,
+}
+
+#[derive(Default)]
+struct Removals {
+    /// Whether a reinstatement undoes all of the robot's removals.
+    robots: BTreeMap<RobotId, bool>,
+}
+
+impl Client {
+    /// Verifies `parts` against `source_bundle`, and compares them with this cluster. It changes nothing.
+    pub async fn compare_backup(
+        &self,
+        parts: &[impl PartSource],
+        source_bundle: &TrustBundle,
+    ) -> Result<BackupDifference, PartError> {
+        let create_error = |cause: ArchiveError| PartError {
+            index: parts.len().saturating_sub(1),
+            cause,
+        };
+        let (lineage, configuration, (_, gateway_keys)) = futures::try_join!(
+            self.get_lineage(),
+            self.get_configuration(),
+            self.get_gateway_keys()
+        )
+        .map_err(|error| create_error(error.into()))?;
+        let own_end = (configuration.trust_bundle.cluster, u64::MAX);
+        let ends = (lineage.restores.iter())
+            .map(|restore| (restore.source_cluster_id, restore.source_head.sequence));
+        let ends = BTreeMap::from_iter(ends.chain([own_end]));
+        let (mut entries, mut removals) = (Vec::new(), Removals::default());
+        let mut add_entry = |entry: &LogEntry| {
+            if ends.get(&entry.signed.decision.cluster_id) < Some(&entry.record.sequence) {
+                removals.add_entry(entry);
+                entries.push(entry.clone());
+            }
+            Ok(())
+        };
+        let backup = replay_archive(parts, source_bundle, false, &mut add_entry)?
+            .into_archive()
+            .map_err(create_error)?
+            .registry;
+        let backup_ends = (backup.get_lineage().restores.iter())
+            .map(|restore| (restore.source_cluster_id, restore.source_head.sequence))
+            .chain([(
+                backup.get_trust_bundle().cluster,
+                backup.log_head().sequence,
+            )]);
+        let common_sequence = backup_ends
+            .filter_map(|(cluster_id, sequence)| Some(sequence.min(*ends.get(&cluster_id)?)))
+            .max()
+            .ok_or(create_error(ArchiveError::UnrelatedBackup))?;
+        if common_sequence < backup.get_start_sequence() {
+            return Err(create_error(ArchiveError::MissingPart {
+                first_sequence: common_sequence + 1,
+                last_sequence: backup.get_start_sequence(),
+            }));
+        }
+        let sites = SiteDirectory::from_iter(backup.iter_sites().map(|site| site.create_summary()));
+        let removed_keys = &backup.get_configuration().removed_operator_keys;
+        let withdrawn_keys = backup.gateway_keys().get_withdrawn_keys();
+        Ok(BackupDifference {
+            common_sequence,
+            decisions: Vec::from_iter(entries.iter().map(|entry| sites.describe_log_entry(entry))),
+            removed_robot_ids: removals.robots.into_keys().collect(),
+            removed_operators: (configuration.operators.into_iter())
+                .filter(|(fingerprint, _)| removed_keys.contains(fingerprint))
+                .map(|(_, operator)| operator.name)
+                .collect(),
+            withdrawn_gateway_keys: (gateway_keys.iter())
+                .map(|record| record.key.fingerprint)
+                .filter(|fingerprint| withdrawn_keys.contains(fingerprint))
+                .collect(),
+        })
+    }
+}
+
+impl Removals {
+    fn add_entry(&mut self, entry: &LogEntry) {
+        let changes = entry.signed.decision.command.get_robot_changes().iter();
+        for (change, outcome) in changes.zip(&entry.record.outcomes) {
+            let robot_id = &change.robot_id;
+            match &change.action {
+                _ if !outcome.is_applied() => {}
+                RobotAction::Revoke | RobotAction::Block => {
+                    self.robots.entry(robot_id.clone()).or_insert(true);
+                }
+                RobotAction::Reinstate { .. } if self.robots.get(robot_id) == Some(&true) => {
+                    self.robots.remove(robot_id);
+                }
+                action if action.can_remove_trust() => {
+                    self.robots.insert(robot_id.clone(), false);
+                }
+                _ => {}
+            }
+        }
+    }
+}
