@@ -34,7 +34,6 @@ from qlease_ros2.messages import (
     create_topic,
 )
 from qlease_ros2.outputs import summarize_status
-from qlease_ros2.state import recover_limits
 from qlease_ros2.surroundings import Verdicts, merge_neighbours, parse_neighbours
 from qlease_ros2.velocity import CommandPublisher, VelocityOutput
 
@@ -101,29 +100,6 @@ def test_subscriber_gets_the_minimum_limit_again_after_its_restart(
     wait_until(lambda: subscriber.read_last_line() == "0.3")
     wait_until(lambda: check_limit(SpeedLimit(HEADER, False, 0.1), "0.1"))
     wait_until(lambda: check_limit(SpeedLimit(HEADER, False, 0.0), "0.3"))
-
-
-def test_input_limit_survives_a_restart_of_the_adapter(
-    workspace: Workspace, participant: DomainParticipant
-) -> None:
-    options = ["--limit-input=filter_limit", f"--state-file={workspace.directory / 'limits.json'}"]
-    _, adapter = start_adapter(workspace, *options, "--limit-output=before")
-    writer = DataWriter(participant, create_topic(participant, "filter_limit", SpeedLimit), QOS)
-    before, after = (
-        MessageReader(participant, create_topic(participant, name, SpeedLimit), QOS)
-        for name in ("before", "after")
-    )
-
-    def check_limit() -> bool:
-        writer.write(SpeedLimit(HEADER, False, 0.5))
-        return [sample.speed_limit for sample in before.take()] == [0.5]
-
-    wait_until(check_limit)
-    # The write follows the publication, but its sync need not have ended.
-    wait_until(lambda: recover_limits(workspace.directory / "limits.json"))
-    adapter.process.kill()
-    start_adapter(workspace, *options, "--limit-output=after")
-    assert wait_until(after.take)[0].speed_limit == 0.5
 
 
 @pytest.mark.parametrize("is_latched", [False, True], ids=["best_effort", "transient_local"])
@@ -368,7 +344,7 @@ def test_only_valid_inputs_give_full_speed(
         (valid | {"front": '["a/b"]'}, "contains '/'"),
         (valid | {"front": "a, b"}, "front: message is not JSON"),
         (valid | {"rear": "[null]"}, "unidentified"),
-        ({"front": "[]"}, "no message on rear"),
+        ({"zone": "zone-0", "front": "[]"}, "no message on rear"),
     ]:
         assert wait_for_verdicts(inputs, expected_text)["speed_limit_m_s"] == 0.3
         assert wait_for_verdicts(valid, '"speed_limit_m_s": null')["zone"] == "zone-0"
@@ -408,8 +384,9 @@ def test_limit_never_raises_the_maximum_speed() -> None:
 
 
 @pytest.mark.parametrize("value", [-1.0, 101.0, math.nan, math.inf])
-def test_invalid_input_limit_is_ignored(value: float) -> None:
-    assert decode_limit(SpeedLimit(HEADER, True, value), max_speed=2.0) is None
+def test_invalid_input_limit_is_refused(value: float) -> None:
+    with pytest.raises(ValueError, match="out of range"):
+        decode_limit(SpeedLimit(HEADER, True, value), max_speed=2.0)
 
 
 def test_clamp_limits_the_norm_and_zeroes_non_finite_commands() -> None:

@@ -11,4 +11,4 @@
 - **Fix:** After another node's command on `cmd_vel`, the adapter corrects its own last command there only to zero.
   Sending nothing would be unsafe if the drive received the adapter's command last.
 - **Cost:** That zero interrupts the other node's commands once.
-- **Test:** `testing/regressions/clients/ros2-correction-overrides-direct-stop.py`.
+- **Test:** `testing/system/test_ros2_commands.py`.

@@ -9,4 +9,4 @@
   never reaches the clamp of `cmd_vel`, which later corrects the command before it. [The ordering of commands](ros2-older-command-follows-stop.md) introduced this.
 - **Fix:** When a command on `cmd_vel` replaces a waiting one, the adapter no longer corrects its own last command there.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/ros2-correction-repeats-stopped-command.py`.
+- **Test:** `testing/system/test_ros2_commands.py`.

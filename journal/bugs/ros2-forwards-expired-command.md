@@ -11,4 +11,4 @@
 - **Fix:** after a stall, a message counts as being as old as the stall was long, and an expired command becomes zero. That lasts for
   0.2 s, because the DDS threads stall too and can deliver after the first poll. `NeighbourInput` had that gap as well.
 - **Cost:** after a stall of 0.5 s, new commands become zero for 0.2 s too.
-- **Test:** `testing/regressions/clients/ros2-forwards-expired-command.py` and `integrations/tests/test_ros2_stall.py`.
+- **Test:** `testing/system/test_ros2_commands.py` and `integrations/tests/test_ros2_stall.py`.

@@ -12,4 +12,4 @@
 - **Fix:** The adapter logs the error and starts if the disk is full, or if it has read a valid file from a read-only or failing one.
   A missing directory or permission still ends it.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/ros2-full-disk-prevents-start.py`.
+- **Test:** `testing/system/test_ros2_limits.py`.

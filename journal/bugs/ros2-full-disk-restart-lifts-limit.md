@@ -8,4 +8,4 @@
   uses the stored limits although the failed write in `check_writable` shows that they may be outdated.
 - **Fix:** After a failed write at its start, the adapter applies the conservative speed until each input has published.
 - **Cost:** A source that publishes only changes keeps such a robot slow.
-- **Test:** `testing/regressions/clients/ros2-full-disk-restart-lifts-limit.py`.
+- **Test:** `testing/system/test_ros2_limits.py`.

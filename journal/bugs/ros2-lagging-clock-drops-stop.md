@@ -9,4 +9,4 @@
   keep the waiting command with the newest DDS source time, which comes from its publisher's clock.
 - **Fix:** Of the two topics' waiting commands, it keeps the one with the lower linear speed, and at equal speeds the lower angular speed.
 - **Cost:** A faster command is dropped if an older, slower one on the other topic waits with it. Its publisher's next command is forwarded.
-- **Test:** `testing/regressions/clients/ros2-lagging-clock-drops-stop.py`, which sets the source time instead of a clock.
+- **Test:** `testing/system/test_ros2_commands.py`, which sets the source time instead of a clock.

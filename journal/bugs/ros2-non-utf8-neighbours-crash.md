@@ -8,5 +8,5 @@
   speed until its next valid message, and a command is replaced by zero. A limit that is negative, not finite or over 100%
   was ignored, and now counts as malformed too.
 - **Cost:** A source of out-of-range limits now slows the robot.
-- **Test:** `testing/regressions/clients/ros2-non-utf8-neighbours-crash.py`, and the tests of malformed limits and commands
+- **Test:** `testing/system/test_ros2_surroundings.py`, and the tests of malformed limits and commands
   in `integrations/tests/test_ros2_faults.py`.

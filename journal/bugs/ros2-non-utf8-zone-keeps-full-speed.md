@@ -6,4 +6,4 @@
 - **Fix:** `take_messages` returns an `UndecodableMessage` in the sample's position, which stays the input's state until the
   next message.
 - **Cost:** Nothing measurable: one type check for each cycle.
-- **Test:** `testing/regressions/clients/ros2-non-utf8-zone-keeps-full-speed.py`.
+- **Test:** `testing/system/test_ros2_surroundings.py`.

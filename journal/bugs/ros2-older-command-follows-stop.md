@@ -9,4 +9,4 @@
 - **Fix:** It drains all readers, and forwards the command of each type with the newest DDS source time.
 - **Cost:** Commands from different hosts that wait together were ordered by those hosts' clocks, which
   [could drop a stop](ros2-lagging-clock-drops-stop.md). The adapter now forwards the slower command.
-- **Test:** `testing/regressions/clients/ros2-older-command-follows-stop.py`.
+- **Test:** `testing/system/test_ros2_commands.py`.

@@ -11,5 +11,5 @@
 - **Fix:** SIGTERM ends the loop as SIGINT does, and the adapter waits up to 10 s for the last write.
 - **Cost:** the exit can take as long as the disk. A kill during the write still forgets that limit.
 - **Runs:** 3 of 3 with the delay (one with SIGINT), 0 of 1 with `--control`, and 0 of 2 with the adapter of 0.3.0.
-- **Script:** `testing/regressions/clients/ros2-orderly-restart-forgets-limit.py`.
+- **Script:** `testing/system/test_ros2_limits.py`.
 - Status: fixed

@@ -10,4 +10,4 @@
 - **Runs:** 3 of 3, and 0 of 1 with `--control` (no second node).
 - **Fix:** Each type has its own last command and timeout.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/ros2-other-command-type-prevents-stop.py`.
+- **Test:** `testing/system/test_ros2_commands.py`.

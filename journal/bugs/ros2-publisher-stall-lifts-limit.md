@@ -11,4 +11,5 @@
 - **Fix:** The adapter remembers the limits of up to 256 unmatched publishers by GUID, and applies one again when its publisher matches.
   Until then a stalled publisher counts as exited, because DDS reports both alike. A source with its own topic, as the manual requires, keeps its limit throughout.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/ros2-publisher-stall-lifts-limit.py`.
+- **Test:** `testing/system/test_ros2_limits.py`.
+- **Replacement:** The adapter no longer stores limits; see [ros2-inputs](../ros2-inputs.md) and `testing/system/test_ros2_limits.py`.

@@ -9,4 +9,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
 - **Fix:** a repeated key makes the message invalid, so the conservative speed applies.
 - **Cost:** none.
-- **Test:** `testing/regressions/clients/ros2-repeated-key-hides-neighbours.py`.
+- **Test:** `testing/system/test_ros2_surroundings.py`.

@@ -7,5 +7,5 @@
 - **Fix:** It asks for the writer of the held message. The first attempt rejected half of all zones, because Cyclone DDS
   returns a sample's handle unsigned and the matched handles signed.
 - **Cost:** Nothing measurable: the same query. DDS still takes about 10 s to notice a killed node.
-- **Test:** `testing/regressions/clients/ros2-respawned-publisher-keeps-stale-zone.py`, and
+- **Test:** `testing/system/test_ros2_surroundings.py`, and
   `test_zone_lasts_exactly_as_long_as_its_own_publisher` in `integrations/tests/test_ros2_faults.py`.

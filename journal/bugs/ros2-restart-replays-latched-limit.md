@@ -10,4 +10,4 @@
 - **Fix:** A publisher's first message after its discovery is not the newest if it repeats that publisher's known limit.
   The state file also records the publishers that have lifted their limit.
 - **Cost:** A best-effort publisher must send an unchanged limit twice to replace that of an exited one.
-- **Test:** `testing/regressions/clients/ros2-restart-replays-latched-limit.py`.
+- **Test:** `testing/system/test_ros2_limits.py`.

@@ -9,5 +9,5 @@
 - **Cost:** After a source crashes and restarts, its former limit applies until DDS notices the crash.
   The stored limit of a source that restarts with the adapter applies for 30 s, because DDS cannot tell an absent publisher from an undiscovered one.
   The file keeps its format version. One of 0.3.0 names no publishers, so the first message replaces its limit.
-- **Test:** `testing/regressions/clients/ros2-shared-input-lifts-limit.py`, `ros2-restart-lifts-shared-limit.py`, and
+- **Test:** `testing/system/test_ros2_limits.py`, `ros2-restart-lifts-shared-limit.py`, and
   `test_stored_limit_lasts_until_its_publisher_replaces_it_or_is_deleted` in `integrations/tests/test_ros2_faults.py`.

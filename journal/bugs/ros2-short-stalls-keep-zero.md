@@ -6,4 +6,4 @@
 - **Cause:** `StallTracker`, from [an earlier fix](ros2-forwards-expired-command.md), kept the longest stall until the latest one had drained.
 - **Fix:** each stall expires after its own 0.2 s of running time. A stalled poll counts as 0.05 s, so a stall also expires if every poll stalls.
 - **Cost:** none.
-- **Test:** `testing/regressions/clients/ros2-short-stalls-keep-zero.py` and `integrations/tests/test_ros2_stall.py`.
+- **Test:** `testing/system/test_ros2_commands.py` and `integrations/tests/test_ros2_stall.py`.

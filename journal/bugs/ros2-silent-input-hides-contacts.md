@@ -12,4 +12,4 @@
 - **Runs:** 2 of 2, and 0 of 2 with `--control` (both inputs publish).
 - **Fix:** The failed check carries the neighbours of every valid input. The agent records them, and marks the interval as incomplete.
 - **Cost:** A robot is uncovered for each 30 s interval in which an input was missing, which includes the adapter's start.
-- **Test:** `testing/regressions/clients/ros2-silent-input-hides-contacts.py`.
+- **Test:** `testing/system/test_ros2_surroundings.py`.

@@ -8,5 +8,5 @@
 - **Cost:** A limit is published before it is durable, so a crash before the write [forgets it](ros2-kill-forgets-limit.md), as it did before the
   publication. Log records beyond 1,024 are dropped while standard error is blocked. The restart test now waits for the file
   before it kills the adapter.
-- **Test:** `testing/regressions/clients/ros2-slow-disk-delays-limit.py`, and the tests of the blocked write and of logging
+- **Test:** `testing/system/test_ros2_limits.py`, and the tests of the blocked write and of logging
   in `integrations/tests/test_ros2_faults.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The adapter applied the limit without calling the agent, which learns causes only from checks.
 - **Fix:** For a missing or invalid input the adapter makes a failing check, which the agent reports as `invalid_check`.
 - **Cost:** Two small requests a second to the agent while an input is faulty.
-- **Test:** `testing/regressions/clients/ros2-slowed-robot-reported-normal.py`.
+- **Test:** `testing/system/test_ros2_surroundings.py`.

@@ -9,4 +9,4 @@
   diagnostics, but sets no limit. An invalid `--limit-input` still does, because that limit is not qlease's. A planner that calls a library
   itself still gets an error for an unknown zone.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/ros2-slows-observe-only-robot.py`.
+- **Test:** `testing/system/test_ros2_surroundings.py`.

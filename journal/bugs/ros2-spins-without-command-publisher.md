@@ -5,4 +5,4 @@
 - **Cause:** A DDS wait set without a condition returns at once.
 - **Fix:** The loop sleeps for its interval until it has a command subscription.
 - **Cost:** A new publisher is noticed up to 50 ms later.
-- **Test:** `testing/regressions/clients/ros2-spins-without-command-publisher.py`.
+- **Test:** `testing/system/test_ros2_commands.py`.

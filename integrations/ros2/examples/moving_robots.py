@@ -70,7 +70,7 @@ class Robot:
         sensed = {"neighbours": self._neighbour_ids, "approaching": list_ids(APPROACH_RANGE_M)}
         self._sensors.write(String(json.dumps(sensed)))
         self._planner.write(Twist(Vector3(x=PLANNED_SPEED_M_S)))
-        for command in self._drive.take_messages():
+        for command in self._drive.take_batches()[0]:
             self.speed_m_s = command.linear.x if isinstance(command, Twist) else 0.0
 
     def advance_position(self, time_s: float) -> None:

@@ -2,11 +2,11 @@
 
 import math
 import struct
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from ctypes import c_int64
 from dataclasses import dataclass
-from typing import Generic, TypeVar
+from typing import Generic
 
 from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
 from cyclonedds.core import InstanceState
@@ -22,18 +22,6 @@ NEW_SUBSCRIBER_REPEAT_DELAY_S = 0.5
 
 # The most discovery events that one cycle handles.
 DISCOVERY_BATCH_SIZE = 256
-
-# Bounds the publishers of one topic that are remembered in case DDS discovers them again.
-UNMATCHED_COUNT_MAX = 256
-
-Value = TypeVar("Value")
-
-
-def evict_publishers(values_by_guid: dict[str, Value], matched_guids: Collection[str]) -> None:
-    """Remove the first keys that are not matched, until UNMATCHED_COUNT_MAX of them remain."""
-    unmatched_guids = [guid for guid in values_by_guid if guid not in matched_guids]
-    for guid in unmatched_guids[:-UNMATCHED_COUNT_MAX]:
-        del values_by_guid[guid]
 
 
 def list_matched_handles(get_handles: Callable[[], list[int]]) -> list[int]:
@@ -51,7 +39,7 @@ class UndecodableMessage:
 
 
 def get_publication_handle(message: object) -> int:
-    """Return the handle of the writer of `message`, a result of `Subscription.take_messages`."""
+    """Return the handle of the writer of `message`, a result of `Subscription.take_batches`."""
     # Cyclone DDS returns a sample's handle unsigned, and the matched handles signed.
     return c_int64(vars(message)["sample_info"].publication_handle).value
 
@@ -70,11 +58,14 @@ class Subscription(Generic[Message]):
         self.readers = [DataReader(participant, dds_topic, qos) for qos in qos_profiles]
         self._topic = topic
         self._message_type = message_type
-        self._guids_by_handle: dict[int, str] = {}
+        self._publishers: dict[int, tuple[str, int]] = {}
 
-    def take_messages(self) -> list[Message | UndecodableMessage]:
-        messages: list[Message | UndecodableMessage] = []
+    def take_batches(self) -> list[list[Message | UndecodableMessage]]:
+        """Return the waiting messages of each reader."""
+        batches: list[list[Message | UndecodableMessage]] = []
         for reader in self.readers:
+            messages: list[Message | UndecodableMessage] = []
+            batches.append(messages)
             for _ in range(HISTORY_DEPTH_MAX):
                 try:
                     if not (samples := reader.take()):
@@ -82,27 +73,19 @@ class Subscription(Generic[Message]):
                     messages += [item for item in samples if isinstance(item, self._message_type)]
                 except (ValueError, struct.error) as error:
                     messages.append(UndecodableMessage(f"{self._topic}: cannot decode: {error}"))
-        return messages
+        return batches
 
-    def get_publisher_guids(self) -> dict[int, str]:
-        """Return each matched writer's GUID by its handle, which is valid only in this process."""
-        guids = {}
-        for reader in self.readers:
+    def find_publishers(self) -> dict[int, tuple[str, int]]:
+        """Return each writer's GUID and the index of its last matching reader, by its handle."""
+        publishers = {}
+        for reader_index, reader in enumerate(self.readers):
             for handle in list_matched_handles(reader.get_matched_publications):
-                if handle in self._guids_by_handle:
-                    guids[handle] = self._guids_by_handle[handle]
+                if handle in self._publishers:
+                    publishers[handle] = self._publishers[handle][0], reader_index
                 elif (endpoint := reader.get_matched_publication_data(handle)) is not None:
-                    guids[handle] = str(endpoint.key)
-        self._guids_by_handle = guids
-        return guids
-
-    def has_publisher(self, message: Message) -> bool:
-        """Return whether the writer of `message`, a result of `take_messages`, still exists."""
-        publication_handle = get_publication_handle(message)
-        return any(
-            publication_handle in list_matched_handles(reader.get_matched_publications)
-            for reader in self.readers
-        )
+                    publishers[handle] = str(endpoint.key), reader_index
+        self._publishers = publishers
+        return publishers
 
 
 class StatePublisher(Generic[Message]):

@@ -7,11 +7,11 @@ from qlease_ros2.messages import SpeedLimit, Twist, Vector3
 NAV2_NO_LIMIT = 0.0
 
 
-def decode_limit(message: SpeedLimit, max_speed: float) -> float | None:
-    """Return the limit in `message`, or None if its value is out of range."""
+def decode_limit(message: SpeedLimit, max_speed: float) -> float:
+    """Return the limit in `message`, or raise ValueError if its value is out of range."""
     value = message.speed_limit
     if not math.isfinite(value) or value < 0 or (message.percentage and value > 100):
-        return None
+        raise ValueError(f"speed_limit {value} is out of range")
     if value == NAV2_NO_LIMIT:
         return math.inf
     return max_speed * value / 100 if message.percentage else value

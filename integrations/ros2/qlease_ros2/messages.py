@@ -23,19 +23,15 @@ QOS = Qos(
 # Matches every writer. It suits inputs that are published continuously.
 BEST_EFFORT_QOS = Qos(Policy.Reliability.BestEffort, base=QOS)
 
+# The writers of a topic share a reader's history, and one must not displace another's message.
+HISTORY_DEPTH_MAX = 16
+RELIABLE_INPUT_QOS = Qos(Policy.History.KeepLast(HISTORY_DEPTH_MAX), base=QOS)
+STREAM_INPUT_QOS = Qos(Policy.Reliability.BestEffort, base=RELIABLE_INPUT_QOS)
+LATCHED_QOS = Qos(Policy.Durability.TransientLocal, base=RELIABLE_INPUT_QOS)
+
 # A reader matches only writers that offer at least its reliability and durability, and gets a
 # latched message only if it is transient-local itself. Ordered from the weakest to the strongest.
-LATCHED_INPUT_QOS_PROFILES = (
-    BEST_EFFORT_QOS,
-    QOS,
-    Qos(Policy.Durability.TransientLocal, base=QOS),
-)
-
-# The writers of a topic share a reader's history, and one must not displace another's limit.
-HISTORY_DEPTH_MAX = 16
-LIMIT_INPUT_QOS_PROFILES = tuple(
-    Qos(Policy.History.KeepLast(HISTORY_DEPTH_MAX), base=qos) for qos in LATCHED_INPUT_QOS_PROFILES
-)
+INPUT_QOS_PROFILES = (STREAM_INPUT_QOS, RELIABLE_INPUT_QOS, LATCHED_QOS)
 
 
 @dataclass

@@ -3,7 +3,6 @@
 import json
 import logging
 import math
-import time
 from dataclasses import asdict
 
 from cyclonedds.domain import DomainParticipant
@@ -14,16 +13,9 @@ from qlease_ros2.diagnostic_messages import (
     DiagnosticStatus,
     KeyValue,
 )
-from qlease_ros2.endpoints import (
-    StatePublisher,
-    Subscription,
-    UndecodableMessage,
-    evict_publishers,
-    get_publication_handle,
-)
-from qlease_ros2.limits import decode_limit, encode_limit
-from qlease_ros2.messages import LIMIT_INPUT_QOS_PROFILES, SpeedLimit, String, create_header
-from qlease_ros2.state import InputLimits
+from qlease_ros2.endpoints import StatePublisher
+from qlease_ros2.limits import encode_limit
+from qlease_ros2.messages import SpeedLimit, String, create_header
 from qlease_ros2.surroundings import Verdicts
 
 # Nav2 drops a speed limit whose frame_id is empty, and otherwise ignores the value.
@@ -35,86 +27,20 @@ SPEED_LIMIT_REPEAT_INTERVAL_S = 5.0
 # The default period of ROS 2's diagnostic updater.
 STATUS_REPEAT_INTERVAL_S = 1.0
 
-# How long a stored limit waits for the discovery of its publisher. Cyclone DDS announces a
-# participant at least this often by default.
-DISCOVERY_TIMEOUT_S = 30.0
-
 logger = logging.getLogger(__name__)
 
 
 class SpeedLimitOutput:
     """Publishes the minimum of all limits, because Nav2 applies only the last message."""
 
-    def __init__(
-        self,
-        participant: DomainParticipant,
-        output_topic: str,
-        inputs: InputLimits,
-        max_speed: float,
-    ) -> None:
+    def __init__(self, participant: DomainParticipant, topic: str, max_speed: float) -> None:
         self._max_speed = max_speed
         self._publisher = StatePublisher(
-            participant, output_topic, SpeedLimit, SPEED_LIMIT_REPEAT_INTERVAL_S
+            participant, topic, SpeedLimit, SPEED_LIMIT_REPEAT_INTERVAL_S
         )
-        self._subscriptions = {
-            topic: Subscription(participant, topic, SpeedLimit, LIMIT_INPUT_QOS_PROFILES)
-            for topic in inputs.topics
-        }
-        self._inputs = inputs
-        # Each publisher's last valid limit, by topic and GUID. It stays for a rediscovery.
-        self._limits = {topic: inputs.get_publisher_limits(topic) for topic in inputs.topics}
-        # The publishers with a stored limit that have sent nothing since the start.
-        self._stored_guids = {topic: set(limits) for topic, limits in self._limits.items()}
-        # The publishers that have sent a limit since they were last matched.
-        self._active_guids: dict[str, set[str]] = {topic: set() for topic in inputs.topics}
-        self._discovery_deadline = time.monotonic() + DISCOVERY_TIMEOUT_S
-        self._errors_by_topic = {
-            topic: f"{topic}: no limit since the start, and --state-file could not be written"
-            for topic in inputs.topics
-            if inputs.may_be_outdated
-        }
 
-    def receive_limits(self) -> list[str]:
-        """Return an error for each input whose last message is malformed. Its old limit stays."""
-        for topic, subscription in self._subscriptions.items():
-            messages, guids = subscription.take_messages(), subscription.get_publisher_guids()
-            newest_limit = self._inputs.get_newest_limit(topic)
-            for message in messages:
-                if isinstance(message, UndecodableMessage):
-                    self._errors_by_topic[topic] = message.error
-                elif (limit := decode_limit(message, self._max_speed)) is None:
-                    self._errors_by_topic[topic] = (
-                        f"{topic}: speed_limit {message.speed_limit} is out of range"
-                    )
-                else:
-                    self._errors_by_topic.pop(topic, None)
-                    guid = guids.get(get_publication_handle(message))
-                    if guid is None or self._record_limit(topic, guid, limit):
-                        newest_limit = limit
-            self._update_limit(topic, newest_limit, set(guids.values()))
-        return list(self._errors_by_topic.values())
-
-    def _record_limit(self, topic: str, guid: str, limit: float) -> bool:
-        """Return False if a publisher's first message after a discovery repeats its limit."""
-        is_new = guid in self._active_guids[topic] or self._limits[topic].get(guid) != limit
-        self._limits[topic][guid] = limit
-        self._active_guids[topic].add(guid)
-        self._stored_guids[topic].discard(guid)
-        return is_new
-
-    def _update_limit(self, topic: str, newest_limit: float, matched_guids: set[str]) -> None:
-        """Apply the minimum of `newest_limit` and the limits of the existing publishers."""
-        self._active_guids[topic] &= matched_guids
-        if time.monotonic() >= self._discovery_deadline:
-            self._stored_guids[topic].clear()
-        # A restarted source has a new GUID, and replaces its former limit.
-        guids = matched_guids | self._stored_guids[topic]
-        evict_publishers(self._limits[topic], guids)
-        limits = {guid: limit for guid, limit in self._limits[topic].items() if guid in guids}
-        self._inputs.set_limit(topic, newest_limit, limits)
-
-    def publish_limit(self, now: float, qlease_limit: float) -> None:
-        value = encode_limit(min(qlease_limit, self._inputs.get_minimum()), self._max_speed)
+    def publish_limit(self, now: float, qlease_limit: float, input_limit: float) -> None:
+        value = encode_limit(min(qlease_limit, input_limit), self._max_speed)
         self._publisher.publish_state(
             now, value, lambda: SpeedLimit(create_header(FRAME_ID), False, value)
         )

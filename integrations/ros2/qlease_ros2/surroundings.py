@@ -1,7 +1,6 @@
 """Reads the zone and the neighbours from their topics, and checks them with the agent."""
 
 import json
-import math
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
@@ -11,14 +10,9 @@ import qlease
 from cyclonedds.domain import DomainParticipant
 
 from qlease_ros2.agent import AgentConnector
-from qlease_ros2.endpoints import (
-    Subscription,
-    UndecodableMessage,
-    evict_publishers,
-    get_publication_handle,
-)
-from qlease_ros2.messages import BEST_EFFORT_QOS, LATCHED_INPUT_QOS_PROFILES, String
-from qlease_ros2.stall import StallTracker
+from qlease_ros2.inputs import InputTopic, MissingInputError
+from qlease_ros2.limit_inputs import InputLimit
+from qlease_ros2.messages import INPUT_QOS_PROFILES, STREAM_INPUT_QOS, String
 
 # Holds the 1,024 IDs that a check accepts, and bounds the time spent on parsing.
 MESSAGE_LENGTH_MAX = 128 * 1024
@@ -35,10 +29,6 @@ class Verdicts:
     zone: str | None = None
     trusted: list[str] = field(default_factory=list)
     untrusted: list[dict[str, str | None]] = field(default_factory=list)
-
-
-class MissingInputError(Exception):
-    """A configured input has no current message."""
 
 
 def create_unique_fields(pairs: list[tuple[str, object]]) -> dict[str, object]:
@@ -80,73 +70,36 @@ class NeighbourInput:
     """One source of neighbours. It ignores latched messages, whose age is unknown."""
 
     def __init__(self, participant: DomainParticipant, topic: str, timeout_s: float) -> None:
-        self._subscription = Subscription(participant, topic, String, [BEST_EFFORT_QOS])
-        self._topic = topic
+        self.topic = InputTopic(
+            participant, topic, String, [STREAM_INPUT_QOS], lambda item: parse_neighbours(item.data)
+        )
         self._timeout_s = timeout_s
-        self._stalls = StallTracker()
-        self._polled_at = self._expires_at = -math.inf
-        self._message: String | UndecodableMessage = String("")
-
-    def receive_messages(self, now: float) -> None:
-        # The message can be as old as the previous poll, or as a recent stall.
-        sent_at = min(self._polled_at, now - self._stalls.record_poll(now))
-        for message in self._subscription.take_messages():
-            self._message, self._expires_at = message, sent_at + self._timeout_s
-        self._polled_at = now
 
     def get_robots(self, now: float) -> tuple[list[str | None], list[str]]:
-        if now >= self._expires_at:
-            raise MissingInputError(f"no message on {self._topic} for {self._timeout_s} s")
-        if isinstance(self._message, UndecodableMessage):
-            raise ValueError(self._message.error)
-        try:
-            return parse_neighbours(self._message.data)
-        except ValueError as error:
-            raise ValueError(f"{self._topic}: {error}") from error
+        return self.topic.read_value(now, self._timeout_s)
+
+    def list_known_neighbours(self, now: float) -> list[str | None]:
+        """Return the IDs in all recent valid messages, even while the input is faulty."""
+        messages = self.topic.list_recent_values(now, self._timeout_s)
+        return [robot_id for neighbours, _ in messages for robot_id in neighbours]
 
 
 class ZoneInput:
-    """The fixed `zone`, or the last name on `topic` for as long as its publisher exists."""
+    """The name on `topic`, or the fixed `zone`."""
 
-    def __init__(self, participant: DomainParticipant, topic: str | None, zone: str | None) -> None:
-        self._subscription = (
-            Subscription(participant, topic, String, LATCHED_INPUT_QOS_PROFILES) if topic else None
+    def __init__(
+        self, participant: DomainParticipant, topic: str | None, zone: str | None, timeout_s: float
+    ) -> None:
+        self.topic = (
+            InputTopic(participant, topic, String, INPUT_QOS_PROFILES, lambda item: item.data)
+            if topic
+            else None
         )
-        self._topic = topic
-        self._zone = zone
-        self._missing_error = f"no message on {topic} yet"
-        self._message: String | UndecodableMessage | None = None
-        # The source timestamp of each publisher's last message, by GUID. The newest is last.
-        self._timestamps: dict[str, int] = {}
+        self._zone = zone or ""
+        self._timeout_s = timeout_s
 
-    def read_zone(self) -> str:
-        if self._subscription is None:
-            return self._zone or ""
-        for message in self._subscription.take_messages():
-            guids = self._subscription.get_publisher_guids()
-            if isinstance(message, UndecodableMessage) or self._record_message(message, guids):
-                self._message = message
-        if self._message is None:
-            raise MissingInputError(self._missing_error)
-        if isinstance(self._message, UndecodableMessage):
-            raise ValueError(self._message.error)
-        if not self._subscription.has_publisher(self._message):
-            # Another publisher that has stated no zone may not know the robot's position.
-            self._message, self._missing_error = None, f"the publisher of {self._topic} has exited"
-            raise MissingInputError(self._missing_error)
-        return self._message.data
-
-    def _record_message(self, message: String, guids: dict[int, str]) -> bool:
-        """Return False for a replaced message, which a rediscovered publisher has latched."""
-        if (guid := guids.get(get_publication_handle(message))) is None:
-            return True
-        timestamp = vars(message)["sample_info"].source_timestamp
-        if self._timestamps.get(guid) == timestamp:
-            return guid == next(reversed(self._timestamps))
-        self._timestamps.pop(guid, None)
-        self._timestamps[guid] = timestamp
-        evict_publishers(self._timestamps, guids.values())
-        return True
+    def read_zone(self, now: float) -> str:
+        return self.topic.read_value(now, self._timeout_s) if self.topic else self._zone
 
 
 class SurroundingsChecker:
@@ -162,37 +115,39 @@ class SurroundingsChecker:
         self._zone_input = zone_input
         self._neighbour_inputs = neighbour_inputs
 
-    def check_surroundings(self, now: float, input_errors: Sequence[str]) -> Verdicts:
-        """`input_errors` describes the malformed messages of the adapter's other inputs."""
-        for source in self._neighbour_inputs:
-            source.receive_messages(now)
+    def check_surroundings(self, now: float, input_limit: InputLimit) -> Verdicts:
+        """An unknown part of `input_limit` gives the conservative speed too."""
+        for source in [self._zone_input, *self._neighbour_inputs]:
+            if source and source.topic:
+                source.topic.receive_messages(now)
+        input_errors = "; ".join(input_limit.invalid + input_limit.missing)
         client, speed_m_s = self._agent.client, self._agent.get_conservative_speed_m_s()
         if client is None:
             return Verdicts(speed_m_s, "agent_unavailable")
         try:
             if input_errors:
-                raise ValueError("; ".join(input_errors))
+                raise (ValueError if input_limit.invalid else MissingInputError)(input_errors)
             if self._zone_input is None:
                 motion = client.get_motion()
                 return Verdicts(motion.speed_limit_m_s, motion.reason)
-            return self._check_neighbours(now, client, self._zone_input.read_zone())
+            return self._check_neighbours(now, client, self._zone_input.read_zone(now))
         except (MissingInputError, ValueError) as error:
             # An empty zone name fails the check, which the agent reports as `invalid_check`.
             # It still records the neighbours as contacts.
             with suppress(ValueError):
                 client.check_surroundings("", self._list_known_neighbours(now))
             reason = "missing_input" if isinstance(error, MissingInputError) else "invalid_input"
-            # Other sources' limits apply in every mode. The library of 0.3.0 lacks the property.
-            if not input_errors and getattr(client, "is_observe_only", False):
+            # Other sources' limits apply in every mode.
+            if not input_errors and client.is_observe_only:
                 speed_m_s = client.get_motion().speed_limit_m_s
             return Verdicts(speed_m_s, reason, str(error))
 
     def _list_known_neighbours(self, now: float) -> list[str | None]:
-        """Return the IDs from the inputs that have a current, valid message."""
-        robot_ids: set[str | None] = set()
-        for source in self._neighbour_inputs:
-            with suppress(MissingInputError, ValueError):
-                robot_ids.update(source.get_robots(now)[0])
+        robot_ids = {
+            robot_id
+            for source in self._neighbour_inputs
+            for robot_id in source.list_known_neighbours(now)
+        }
         # A lone surrogate would fail the call before it reaches the agent.
         return [robot_id for robot_id in robot_ids if robot_id and robot_id.isascii()]
 

@@ -200,7 +200,7 @@ class VelocityOutput:
             taken = {
                 key: command
                 for key, subscription in self._subscriptions.items()
-                for command in subscription.take_messages()
+                for command in subscription.take_batches()[0]
             }
             if not taken:
                 break
