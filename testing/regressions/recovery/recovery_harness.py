@@ -501,7 +501,14 @@ class Fleet(Operator):
         self.run_client("site", "set-gateways", "--skip-check")
 
     def count_ready_gateways(self):
-        return sum(is_ready(f"{NETWORK}.{host}:7501") for host in self.gateway_hosts)
+        """Count the connected hosts. A gateway's monitoring port is on its own loopback address."""
+        probe = "curl", "-sf", "--max-time", 2, "http://127.0.0.1:7501/readyz"
+        commands = [
+            ("nsenter", "--target", self.host_pids[host], "--net", *probe)
+            for host in self.gateway_hosts
+            if Path(f"pids/{NETWORK}.{host}").exists()
+        ]
+        return sum(run_command(*command, check=False).returncode == 0 for command in commands)
 
     def delete_data_directories(self, hosts):
         for host in hosts:
