@@ -29,6 +29,8 @@ pub(crate) enum Behaviour {
     Rejecting,
     /// Answers everything but requests for a receipt.
     WithoutReceipts,
+    /// Replaces the signatures of log entries by their hash.
+    WithoutSignatures,
     /// Supports only rules version 3, and stays at the genesis state.
     EarlierRelease,
 }
@@ -304,8 +306,10 @@ impl ClusterState {
     fn answer_query(&self, behaviour: Behaviour, caller: &Digest, query: &Query) -> Response {
         let is_altered_log = behaviour == Behaviour::Byzantine
             && matches!(query, Query::LogEntries { .. } | Query::LogMatches(_));
-        let response = if matches!(behaviour, Behaviour::Correct | Behaviour::WithoutReceipts)
-            || is_altered_log
+        let response = if matches!(
+            behaviour,
+            Behaviour::Correct | Behaviour::WithoutReceipts | Behaviour::WithoutSignatures
+        ) || is_altered_log
         {
             self.registry.answer_query(caller, query, &self.records)
         } else {
@@ -313,6 +317,13 @@ impl ClusterState {
             initial.answer_query(caller, query, &MemoryRecords::default())
         };
         let mut response = response.unwrap();
+        if let (Behaviour::WithoutSignatures, Response::Answer(answer)) = (behaviour, &mut response)
+            && let QueryResult::LogEntries(entries) = &mut answer.result
+        {
+            for entry in entries {
+                entry.omit_signatures(entry.find_signature_hash().unwrap());
+            }
+        }
         if let (Behaviour::EarlierRelease, Response::Answer(answer)) = (behaviour, &mut response)
             && *query == Query::create_supported_rules_query()
         {

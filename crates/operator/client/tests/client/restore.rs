@@ -496,7 +496,14 @@ async fn the_first_block_of_a_restored_cluster_proves_its_log_and_no_other_base_
         panic!("the log starts at the genesis state");
     };
     pages.push(StatePage::default());
+    // No restore entry follows this one, and no quorum has signed it.
+    let mut builder = StatePageBuilder::default();
+    for (key, value) in target.lock_state().records.scan_table(Table::State) {
+        builder.add_record(key, value).unwrap();
+    }
+    let unnamed_origin = LogOrigin::Base(registry.log_head(), vec![builder.into_page()]);
     for (origin, is_authentic) in [
+        (unnamed_origin, false),
         (read_origin(&target), true),
         (LogOrigin::Base(head, pages), false),
     ] {
@@ -525,4 +532,28 @@ async fn the_first_block_of_a_restored_cluster_proves_its_log_and_no_other_base_
             is_authentic
         );
     }
+}
+
+#[tokio::test]
+async fn an_export_accepts_an_entry_without_signatures_only_if_it_is_inherited() {
+    let source = MockCluster::start().await;
+    source.enrol_robot("a").await;
+    let (target, _) = Backup::create(&source, true)
+        .await
+        .start_cluster(2, true)
+        .await;
+    target.revoke_robot("a").await;
+    target.lock_state().behaviours[..6].fill(Behaviour::WithoutSignatures);
+    let directory = tempfile::tempdir().unwrap();
+    let options = ExportOptions {
+        output_file: directory.path().join("archive"),
+        previous_file: None,
+        keeps_signatures: true,
+    };
+    let part = target
+        .client
+        .export_archive(&options, |_, _| ())
+        .await
+        .unwrap();
+    assert_eq!(part.archive.unwrap().summary.unsigned_decision_count, 1);
 }
