@@ -1,4 +1,4 @@
-"""Fixtures. `.ci/steps/70-robot-integrations` installs and builds what these tests run."""
+"""Fixtures. `.ci/run integrations` installs and builds what these tests run."""
 
 from collections.abc import Iterator
 from pathlib import Path

@@ -20,15 +20,15 @@ PRINTED_LOG_SIZE = 6000
 
 
 def find_scripts(patterns: list[str]) -> list[Path]:
-    """Returns the scripts whose AREA/NAME contains one of `patterns`, or all without patterns."""
+    """Returns the scripts whose AREA/NAME.py contains one of `patterns`, or all without any."""
     scripts = sorted(DIRECTORY.glob("*/*-*.py"))
     for pattern in patterns:
-        if not any(pattern in get_name(script) for script in scripts):
+        if not any(pattern in f"{get_name(script)}.py" for script in scripts):
             sys.exit(f"no script in {DIRECTORY} matches {pattern!r}")
     return [
         script
         for script in scripts
-        if not patterns or any(pattern in get_name(script) for pattern in patterns)
+        if not patterns or any(pattern in f"{get_name(script)}.py" for pattern in patterns)
     ]
 
 

@@ -111,7 +111,7 @@ fn a_proposed_replacement_is_refused_once_it_would_stop_the_cluster() {
 #[test]
 fn an_administrator_sees_and_resets_the_usage_of_a_limit() {
     let cluster = TestCluster::start();
-    assert_eq!(cluster.run_for_json("rules status")["active_version"], 4);
+    assert_eq!(cluster.run_for_json("rules status")["active_version"], 5);
     cluster.import_robots();
     cluster.create_operator_files("eva");
     cluster.run_for_json(

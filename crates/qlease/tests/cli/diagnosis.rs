@@ -216,7 +216,7 @@ fn check_server_faults(cluster: &TestCluster) {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn full_directories_are_reported() {
     let cluster = start_ready_cluster();
     TestAgent::new(&cluster, "robot");
@@ -243,7 +243,7 @@ fn full_directories_are_reported() {
 }
 
 #[tokio::test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 async fn slow_name_server_and_dead_first_address_hide_no_replica() {
     let cluster = start_ready_cluster();
     let replace_file = |name: &str, content: &str| {

@@ -79,14 +79,14 @@ impl TestAgent {
     }
 }
 
-/// A mount that ends when this value is dropped. It needs the namespaces of `.ci/steps/52-runbook`.
+/// A mount that ends when this value is dropped. It needs the namespaces of `.ci/run`.
 pub(crate) struct Mount(PathBuf);
 
 impl Mount {
     pub(crate) fn new(arguments: &[&str], target: &Path) -> Self {
         assert!(
             std::env::var_os("QLEASE_TEST_NAMESPACE").is_some(),
-            "run this test through .ci/steps/52-runbook"
+            "run this test through .ci/run rust/NAME"
         );
         assert!(
             Command::new("mount")

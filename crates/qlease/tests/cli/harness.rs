@@ -76,12 +76,12 @@ fn create_command(directory: &Path, arguments: &str, timeout: Duration) -> Comma
     command
 }
 
-/// Limits the concurrent tests that start servers to one for every four cores.
+/// Limits the concurrent tests that start servers to one for every two cores, but at least two.
 pub(crate) fn acquire_cluster_lock() -> MutexGuard<'static, ()> {
     static LOCKS: [Mutex<()>; 8] = [const { Mutex::new(()) }; _];
     static NEXT_INDEX: AtomicUsize = AtomicUsize::new(0);
     let core_count = std::thread::available_parallelism().unwrap().get();
-    let lock_count = (core_count / 4).clamp(1, LOCKS.len());
+    let lock_count = (core_count / 2).clamp(2, LOCKS.len());
     let lock = &LOCKS[NEXT_INDEX.fetch_add(1, Ordering::Relaxed) % lock_count];
     lock.lock().unwrap_or_else(PoisonError::into_inner)
 }

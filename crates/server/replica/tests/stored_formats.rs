@@ -1,4 +1,4 @@
-//! Data directories and backups that the releases wrote, through `testing/upgrade/run --fixture`.
+//! Data directories and backups that the releases wrote, through `testing/upgrade/create-fixture`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};

@@ -1,4 +1,4 @@
-//! A few random seeds with real signatures. `.ci/steps/41-simulation` runs thousands more.
+//! A few random seeds with real signatures. `.ci/run simulation` runs thousands more.
 
 use qlease_dst::run_seed;
 

@@ -1,7 +1,7 @@
 //! Carries out every remedy of `docs/runbook.md` on real processes, with the page's own commands.
 //!
 //! Each section has one test, which fails if the section has a passage or command that it did not
-//! use. Those tests need a pseudoterminal and mounts, so `.ci/steps/52-runbook` runs them.
+//! use. Those tests need a pseudoterminal and mounts, so `.ci/run` runs them.
 
 mod monitoring;
 mod page;

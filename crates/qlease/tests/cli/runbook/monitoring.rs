@@ -163,7 +163,7 @@ fn assert_exposure(cluster: &TestCluster) {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn robots_are_counted_once_and_each_alert_ends_with_its_remedy() {
     let mut incident = Incident::start("Robots do not report normal mode");
     let robot_ids = ["near", "distant", "suspect", "observing-1", "observing-2"];

@@ -12,7 +12,7 @@ use super::{Incident, find_digest};
 use crate::environment::{TestAgent, assert_contains, write_setting};
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
     let mut incident = Incident::start("A robot is compromised");
     let [mut robot, vulnerable, observer] = ["robot-17", "vulnerable", "observer"]
@@ -91,7 +91,7 @@ fn compromised_robot_loses_trust_and_returns_with_a_new_key() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn stolen_gateway_key_is_replaced() {
     let mut incident = Incident::start("A gateway key is compromised");
     let robot = TestAgent::start(&incident.cluster, "robot-17");
@@ -127,7 +127,7 @@ fn stolen_gateway_key_is_replaced() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn slow_robots_return_to_normal_speed() {
     let mut incident = Incident::start("Robots are slow");
     let mut robot = TestAgent::start(&incident.cluster, "robot-17");
@@ -194,7 +194,7 @@ fn slow_robots_return_to_normal_speed() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn cloned_key_is_reported_and_both_copies_are_revoked() {
     let mut incident = Incident::start("A robot key is cloned");
     let [robot, mut clone] =
@@ -219,7 +219,7 @@ fn cloned_key_is_reported_and_both_copies_are_revoked() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn lost_uplink_is_diagnosed_and_its_gateway_reconnects() {
     let mut incident = Incident::start("A site has lost an uplink");
     incident.set_placeholder("/etc/qlease/gateway.toml", "gateway-0-0/config.toml");
