@@ -15,6 +15,7 @@ from agents.phases import STEADY_S, Figures, run_incident, start_agents
 Phase = Callable[[], Awaitable[Figures | None]]
 # Longer than a lease, so that the robots depend on a restarted server before the next one stops.
 SERVER_RESTART_INTERVAL_S = 4
+RECOVERY_TIMEOUT_S = 90
 LOAD_ROBOT_ID = "decision-load"
 
 
@@ -24,21 +25,20 @@ def plan_phases(
     return [
         ("client upgrade", partial(upgrade_client, deployment, binary)),
         ("replica upgrade", partial(restart_servers, deployment, REPLICAS)),
-        ("first gateway upgrade", partial(restart_servers, deployment, GATEWAYS[:1])),
-        ("agent upgrade", partial(restart_agents, deployment, robots)),
-        ("second gateway upgrade", partial(restart_servers, deployment, GATEWAYS[1:])),
+        ("site upgrade", partial(restart_site, deployment, robots)),
         ("incident", partial(run_incident, deployment, robots)),
         ("upgraded", partial(verify_backups, deployment, "after")),
     ]
 
 
-async def restart_agents(deployment: Deployment, robots: list[Robot]) -> Figures:
-    """Restart all agents together, and measure the time until the last robot is not degraded."""
+async def restart_site(deployment: Deployment, robots: list[Robot]) -> Figures:
+    """Restart the gateways and agents together, and measure the time until no robot is degraded."""
     start_s = read_clock_s()
+    for name in GATEWAYS:
+        await asyncio.to_thread(deployment.start_server, name, deployment.binary)
     await start_agents(deployment, robots, deployment.binary, 0)
     degraded_at_s = read_clock_s()
-    end_s = degraded_at_s + STEADY_S
-    while (now_s := read_clock_s()) < end_s:
+    while (now_s := read_clock_s()) < min(degraded_at_s + STEADY_S, start_s + RECOVERY_TIMEOUT_S):
         if any(robot.is_degraded(now_s, set(robots)) for robot in robots):
             degraded_at_s = now_s
         await asyncio.sleep(CHECK_INTERVAL_S)

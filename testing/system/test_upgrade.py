@@ -1,0 +1,176 @@
+"""The upgrade procedure of CHANGELOG.md, from the previous release."""
+
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from .harness import (
+    QLEASE,
+    REPOSITORY,
+    Cluster,
+    Operator,
+    Replica,
+    Sandbox,
+    measure_limits,
+    run_command,
+    wait_for_full_speed,
+    wait_until,
+)
+from .harness.fleet import list_limit_reasons, start_fleet
+
+OLD_RULES_VERSION, NEW_RULES_VERSION = 4, 5
+SITE_SLOWDOWN_MAX_S = 60
+
+
+@pytest.fixture
+def old(sandbox: Sandbox) -> Cluster:
+    """A running cluster of the previous release, whose commands also use that release."""
+    program = run_command(REPOSITORY / "testing/upgrade/build-previous-release", timeout_s=1800)
+    cluster = Cluster(sandbox, program=Path(program.stdout.strip()))
+    cluster.start_cluster()
+    return cluster
+
+
+@pytest.fixture
+def new(old: Cluster) -> Operator:
+    return Operator(old.sandbox, QLEASE, old.config_file)
+
+
+def restart_replica(replica: Replica, program: Path, is_emptied: bool = False) -> None:
+    replica.stop_process()
+    if is_emptied:
+        shutil.rmtree(replica.directory / "data")
+    replica.command[0] = program
+    replica.start_process()
+    replica.wait_for_readiness()
+
+
+def get_rules_version(operator: Operator) -> int:
+    return int(operator.read_json("rules status")["active_version"])
+
+
+def wait_for_activation(operator: Operator) -> None:
+    wait_until(lambda: get_rules_version(operator) == NEW_RULES_VERSION, "the activation")
+
+
+class Load:
+    """Revokes one robot after another with `operator`, until `stop_load`."""
+
+    def __init__(self, operator: Operator, name: str) -> None:
+        self.operator, self.name = operator, name
+        self.robot_ids = [f"{name}-{index:03}" for index in range(400)]
+        self.is_stopped = threading.Event()
+
+    def start_load(self) -> None:
+        executor = self.operator.sandbox.enter_context(ThreadPoolExecutor())
+        self.operator.sandbox.callback(self.is_stopped.set)
+        self.result = executor.submit(self.revoke_robots)
+
+    def revoke_robots(self) -> int:
+        count = 0
+        while not self.is_stopped.is_set():
+            self.operator.submit_change("robot revoke", self.robot_ids[count])
+            count += 1
+        return count
+
+    def stop_load(self) -> None:
+        self.is_stopped.set()
+        assert self.result.result() > 0
+
+    def assert_applied_once(self, reader: Operator) -> None:
+        count = self.result.result()
+        robots = reader.read_json("robot list", *self.robot_ids)
+        states = [(robot["status"], robot["version"]) for robot in robots]
+        assert states == [("revoked", 2)] * count + [("active", 1)] * (len(self.robot_ids) - count)
+
+
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("activator", ["replicas", "administrator"])
+def test_replicas_upgrade_under_load(old: Cluster, new: Operator, activator: str) -> None:
+    replicas, old_load, new_load = old.replicas, Load(old, "old"), Load(new, "new")
+    old.import_robots(["stolen", "recalled", "scrapped", *old_load.robot_ids, *new_load.robot_ids])
+    old.submit_change("robot revoke stolen")
+    old.submit_change("robot retire scrapped")
+    old.run_qlease("robot revoke stolen recalled --reason recall --yes --timeout 60")
+    old.rotate_keys(1)
+    old_load.start_load()
+    new_load.start_load()
+
+    for replica in replicas[:3]:
+        restart_replica(replica, QLEASE)
+    assert "expected at least 5" in new.submit_change("rules activate", check=False).stderr
+    # Each build catches up from a mixed cluster, also across a rotation.
+    restart_replica(replicas[6], old.program, is_emptied=True)
+    restart_replica(replicas[3], QLEASE, is_emptied=True)
+    old.rotate_keys(1)
+    restart_replica(replicas[0], old.program, is_emptied=True)
+    for index in 0, 4, 5:
+        restart_replica(replicas[index], QLEASE)
+    assert get_rules_version(new) == OLD_RULES_VERSION
+    for replica in replicas:
+        assert "invalid_" not in replica.read_log() and "equivocation" not in replica.read_log()
+
+    # A command line of the previous release cannot read the receipts of the new rules.
+    old_load.stop_load()
+    if activator == "administrator":
+        new.submit_change("rules activate")
+        new.submit_change("limit reset --site north")
+        replicas[6].wait_for_log("invalid_")
+    restart_replica(replicas[6], QLEASE)
+    wait_for_activation(new)
+
+    # With two replicas stopped, an acknowledgement needs the same log hash from all of the others.
+    for stopped_replicas in replicas[:2], replicas[2:4]:
+        for replica in stopped_replicas:
+            replica.stop_process()
+        new.submit_change("limit reset --site north")
+        old.start_replicas()
+    new_load.stop_load()
+    old_load.assert_applied_once(new)
+    new_load.assert_applied_once(new)
+
+    (recall,) = new.read_json("audit list --robot recalled --reason RECALL")
+    assert recall in new.read_json("audit list --from 1")
+    new.submit_change("robot reinstate --revoked-by", recall["digest"], check=False)
+    statuses = new.get_robot_statuses()
+    assert (statuses["recalled"], statuses["stolen"]) == ("active", "revoked")
+    new.run_qlease("audit export --out audit.archive")
+    new.run_qlease("audit verify audit.archive --trust-bundle", old.trust_bundle_file)
+
+
+@pytest.mark.cores(2)
+def test_site_upgrades_after_replicas_with_one_slowdown(old: Cluster, new: Operator) -> None:
+    gateways = old.start_gateways()
+    agents = start_fleet(old, 12)
+
+    def upgrade_replicas() -> None:
+        for replica in old.replicas:
+            restart_replica(replica, QLEASE)
+        wait_for_activation(new)
+
+    with ThreadPoolExecutor() as executor:
+        upgrade = executor.submit(upgrade_replicas)
+        while not upgrade.done():
+            limited_s, description = measure_limits(agents, 1)
+            assert limited_s == 0, description
+        upgrade.result()
+    # The previous release's gateways and agents follow a decision under the new rules.
+    new.submit_change("robot revoke", agents[-1].robot_id)
+    revoked_agent = agents.pop()
+    wait_until(lambda: not revoked_agent.has_lease(), "the end of the lease", 5)
+    limited_s, description = measure_limits(agents, 5)
+    assert limited_s == 0, description
+
+    processes = [*gateways, *agents, revoked_agent]
+    for process in processes:
+        process.command[0] = QLEASE.with_name(Path(str(process.command[0])).name)
+        process.restart_process()
+    wait_until(lambda: not any(list_limit_reasons(agents)), "full speed", SITE_SLOWDOWN_MAX_S)
+    wait_for_full_speed(agents)
+    gateways[0].stop_process()
+    limited_s, description = measure_limits(agents, 12)
+    assert limited_s == 0, description
+    assert revoked_agent.is_running() and not revoked_agent.has_lease()
