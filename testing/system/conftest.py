@@ -36,6 +36,14 @@ def site(cluster: Cluster) -> Cluster:
     return cluster
 
 
+@pytest.fixture
+def two_sites(site: Cluster) -> Cluster:
+    """`site` with the site south, which also has two gateways."""
+    site.create_site("south")
+    site.start_gateways(site="south")
+    return site
+
+
 @pytest.fixture(scope="session")
 def session_cluster(pytestconfig: pytest.Config) -> Iterator[Cluster]:
     with Sandbox(pytestconfig.getoption("keep_files")) as sandbox:

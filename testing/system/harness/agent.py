@@ -51,6 +51,9 @@ class Agent(Process):
         self.close_connection()
         super().start_process()
 
+    def get_status(self) -> dict[str, Any]:
+        return self.send_request("get_status")
+
     def has_lease(self) -> bool:
         return self.send_request("get_motion").get("mode") == "normal"
 

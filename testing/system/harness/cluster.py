@@ -152,6 +152,19 @@ class Cluster(Operator):
         self.start_replicas()
         self.create_site("north")
 
+    def rotate_keys(self, count: int) -> None:
+        """A rotation is refused until the replicas have registered their next keys."""
+        command = "cluster rotate-keys"
+        for _ in range(count):
+            wait_until(lambda: not self.submit_change(command, check=False).returncode, command, 90)
+
+    def replace_replica(self, index: int) -> Replica:
+        """Gives the replica `index` new keys, and returns its successor, which is not running."""
+        successor = self.create_replica(index, self.sandbox.create_name("successor"))
+        key_file = successor.directory / "replica.pub"
+        self.submit_change("cluster replace-replica", index, "--public-key", key_file)
+        return successor
+
     def create_site(self, site: str, zones: str = "dock,aisle") -> None:
         self.submit_change("site create", site, "--zone", zones)
 
@@ -214,9 +227,11 @@ class Cluster(Operator):
         self.submit_change("robot import", csv_file)
         return agents
 
-    def start_agents(self, *robot_ids: str, site: str = "north") -> list[Agent]:
+    def start_agents(
+        self, *robot_ids: str, site: str = "north", options: Iterable[str] = ()
+    ) -> list[Agent]:
         """Enrols and starts agents, and waits for their leases."""
-        agents = self.enrol_agents(*robot_ids, site=site)
+        agents = self.enrol_agents(*robot_ids, site=site, options=options)
         for agent in agents:
             agent.start_process()
         for agent in agents:

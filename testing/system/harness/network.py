@@ -1,5 +1,7 @@
 """Faults of the calling thread's network namespace."""
 
+from collections.abc import Iterable
+
 from .process import run_command
 
 # Only gateways reach the replicas at this address, so filters on it affect only the site's uplink.
@@ -15,15 +17,19 @@ def drop_packets(match: str) -> None:
     )
 
 
+def block_gateways(addresses: Iterable[str]) -> None:
+    """Drops the robots' datagrams to the gateways at `addresses`."""
+    ports = ", ".join(address.rpartition(":")[2] for address in addresses)
+    drop_packets(f"udp dport {{ {ports} }}")
+
+
 def remove_packet_filters() -> None:
     run_command("nft delete table inet faults")
 
 
-def limit_uplink(rate_kbit_s: int) -> None:
-    """Limits the traffic from the replicas to all gateways, with a queue of 64 kB."""
+def limit_uplink(rate_kbit_s: int, match: str = f"ip src {UPLINK_IP}") -> None:
+    """Limits the traffic to all gateways, or of the u32 filter `match`. Its queue is 64 kB."""
     run_command("tc qdisc add dev lo root handle 1: htb")
     run_command(f"tc class add dev lo parent 1: classid 1:1 htb rate {rate_kbit_s}kbit")
     run_command("tc qdisc add dev lo parent 1:1 bfifo limit 64000")
-    run_command(
-        f"tc filter add dev lo parent 1: protocol ip u32 match ip src {UPLINK_IP} flowid 1:1"
-    )
+    run_command(f"tc filter add dev lo parent 1: protocol ip u32 match {match} flowid 1:1")
