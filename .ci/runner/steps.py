@@ -78,7 +78,7 @@ def list_builds() -> Iterator[Job]:
 def format_package_command(package: str) -> str:
     return (
         f"package_file=$(deploy/debian/build-package {package});"
-        f" install -D -m 644 $package_file {PACKAGE_DIRECTORY}/{package}.deb"
+        f" install -D -m 644 $package_file {PACKAGE_DIRECTORY}/{package}_latest.deb"
     )
 
 
@@ -140,7 +140,10 @@ def list_script_suites() -> Iterator[Job]:
     for script in sorted(Path("testing/regressions").glob("*/*-*.py")):
         name = f"{script.parent.name}/{script.stem}"
         command = f"testing/regressions/run.py --program $QLEASE_PROGRAM {name}.py"
-        yield Job(f"regressions/{name}", command, Kind.SHARED, (RELEASE, BINDINGS))
+        # Each script enters its own namespace, some after installing a version of Ansible.
+        yield Job(
+            f"regressions/{name}", command, Kind.SHARED, (RELEASE, BINDINGS), needs_network=True
+        )
     for file in sorted(Path("integrations/tests").glob("test_*.py")):
         needs = (RELEASE, BINDINGS, C_PROGRAMS, NPM)
         yield Job(f"integrations/{file.stem}", f"pytest {file}", Kind.EXCLUSIVE, needs, 2)
@@ -178,9 +181,9 @@ def list_cluster_checks() -> Iterator[Job]:
 def list_installation_checks() -> Iterator[Job]:
     needs = (PACKAGE, AGENT_PACKAGE, BINDINGS)
     yield Job("installation/packages", ".ci/steps/installation", Kind.EXCLUSIVE, needs, 2)
-    command = f".ci/check-robot-setup $QLEASE_PROGRAM {PACKAGE_DIRECTORY}/qlease-agent.deb"
+    command = f".ci/check-robot-setup $QLEASE_PROGRAM {PACKAGE_DIRECTORY}/qlease-agent_latest.deb"
     yield Job("installation/robot", command, Kind.SHARED, (RELEASE, AGENT_PACKAGE))
-    command = f".ci/check-playbook {PACKAGE_DIRECTORY}/qlease.deb"
+    command = f".ci/check-playbook {PACKAGE_DIRECTORY}/qlease_latest.deb"
     yield Job("playbook", command, Kind.EXCLUSIVE, (PACKAGE,), 4, needs_network=True)
     yield Job("portability/tests", ".ci/steps/portability test", Kind.COMPUTE, (ARM64,), 2)
     yield Job("portability/agent", ".ci/steps/portability agent", Kind.SHARED, (ARM64, RELEASE))
