@@ -121,6 +121,24 @@ impl DecisionSearch {
         Ok(decisions)
     }
 
+    /// Does [`Self::read_matches`], and keeps only the entries of the robot that the filter names.
+    pub async fn read_matching_entries(
+        &mut self,
+        limit: usize,
+    ) -> Result<Vec<DecisionSummary>, ClientError> {
+        let mut decisions = self.read_matches(limit).await?;
+        let is_match = |target: &str| match (&self.exact_robot_id, &self.filter.robot_id) {
+            (Some(id), _) => target == id.as_str(),
+            (None, id) => id
+                .as_ref()
+                .is_none_or(|id| target.eq_ignore_ascii_case(id.as_str())),
+        };
+        for decision in &mut decisions {
+            decision.entries.retain(|entry| is_match(&entry.target));
+        }
+        Ok(decisions)
+    }
+
     fn has_exact_names(&self, decision: &DecisionSummary) -> bool {
         let has_robot = |id: &RobotId| {
             decision

@@ -157,7 +157,7 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
             "not_enrolled",
             "The robot is not enrolled, so it gets no lease.",
             format!(
-                "Check the ID, which is case-sensitive, or run `qlease robot enrol {robot_id}`."
+                "Check the ID, which is case-sensitive. If the robot has joined with a token, run `qlease robot approve {robot_id}`, and otherwise `qlease robot enrol {robot_id}`."
             ),
         ),
         RobotStatus::Retired => Finding::new(
@@ -190,10 +190,15 @@ fn explain_attestation(robot: &RobotView, health: &ClusterHealth) -> Option<Find
 }
 
 fn explain_cloned_key(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
+    let first_step = if robot.status == RobotStatus::Active {
+        "Revoke the robot. "
+    } else {
+        ""
+    };
     site_status.robots.get(&robot.id)?.is_key_cloned.then(|| Finding::new(
         "cloned_key",
         "A gateway reports that the robot's key is cloned: several agents have used it at once in the last five minutes, and peers cannot tell them apart.",
-        "Revoke the robot. Find the copy, for example a cloned disk image. Then give each machine its own key, with `qlease robot rotate-key` or a join token.",
+        format!("{first_step}Find the copy, for example a cloned disk image. Then give each machine its own key, with `qlease robot rotate-key` or a join token."),
     ))
 }
 

@@ -131,7 +131,10 @@ async function sendRequest(path, options) {
     "Content-Type": "application/json",
     ...(expectedSignerId && { "X-Expected-Signer": expectedSignerId }),
   };
-  const response = await fetch(`/api/v1${path}`, { headers, ...options }).catch(throwConnectionError);
+  // With the cache, a request waits for the same request of another tab.
+  const response = await fetch(`/api/v1${path}`, { headers, cache: "no-store", ...options }).catch(
+    throwConnectionError,
+  );
   if (response.ok) return response;
   const result = await response
     .clone()

@@ -1,9 +1,8 @@
 // The alerts above every page.
 
 /** @import { Schemas } from "./api.js" */
-import { createAlert, createLink, formatCount } from "./dom.js";
+import { createAlert, createLink, formatCount, joinLinks } from "./dom.js";
 
-const LISTED_LINK_COUNT_MAX = 10;
 const KEY_REFUSAL_MESSAGE =
   "The replicas refuse this console's key: it was removed, or never added. The console can change nothing, " +
   "and the state of the cluster and its sites is unknown. Ask an administrator for a new key.";
@@ -101,9 +100,12 @@ function createPendingAlerts({ pending_operations: operations, pending_errors: e
 
 /** @param {Schemas["Overview"]["disks"]} disks */
 function createDiskAlerts(disks) {
-  const links = disks
-    .filter((disk) => disk.is_low)
-    .map((disk) => createLink("replicas", `replica ${disk.replica_id} (${disk.description})`));
+  // Replicas that share a file system have the same description.
+  const lowDisks = disks.filter((disk) => disk.is_low);
+  const links = [...new Set(lowDisks.map((disk) => disk.description))].map((description) => {
+    const ids = lowDisks.filter((disk) => disk.description === description).map((disk) => disk.replica_id);
+    return createLink("replicas", `replica${ids.length > 1 ? "s" : ""} ${ids.join(", ")} (${description})`);
+  });
   return links.length > 0 ? [createAlert("warning", "Disk space is low", ...joinLinks(links))] : [];
 }
 
@@ -113,9 +115,3 @@ function createCloneAlerts(robotIds) {
   const message = "Cloned keys, each in use by several agents at once";
   return links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : [];
 }
-
-/** @param {HTMLElement[]} links */
-const joinLinks = (links) => [
-  ...links.slice(0, LISTED_LINK_COUNT_MAX).flatMap((link, index) => [index === 0 ? ": " : ", ", link]),
-  links.length > LISTED_LINK_COUNT_MAX ? ` and ${links.length - LISTED_LINK_COUNT_MAX} more.` : ".",
-];

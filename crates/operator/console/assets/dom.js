@@ -6,6 +6,8 @@
 /** A cell with more characters may break inside a word. */
 const UNBROKEN_CELL_LENGTH_MAX = 30;
 
+const LISTED_LINK_COUNT_MAX = 10;
+
 const TONE_STATES = {
   success: ["normal", "active", "ready", "applied", "acknowledged"],
   warning: ["conservative", "recovering", "committed", "unenrolled", "partly_applied"],
@@ -58,6 +60,12 @@ export const createRow = (...children) => createElement("div", { className: "row
 /** @type {(route: string, text: Content) => HTMLElement} */
 export const createLink = (route, text) => createElement("a", { href: `#/${route}` }, text);
 
+/** @param {HTMLElement[]} links Listed after a colon, as the end of a sentence. */
+export const joinLinks = (links) => [
+  ...links.slice(0, LISTED_LINK_COUNT_MAX).flatMap((link, index) => [index === 0 ? ": " : ", ", link]),
+  links.length > LISTED_LINK_COUNT_MAX ? ` and ${links.length - LISTED_LINK_COUNT_MAX} more.` : ".",
+];
+
 /** @type {(dateTime: string) => HTMLElement} */
 export const createTime = (dateTime) =>
   createElement(
@@ -106,7 +114,11 @@ export function createTable(rows, columns, emptyText) {
   if (rows.length === 0) return createNote(emptyText);
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
   const bodyRows = rows.map((row) =>
-    createElement("tr", {}, ...Object.values(columns).map((getCell) => createCell(getCell(row) ?? "–"))),
+    createElement(
+      "tr",
+      {},
+      ...Object.entries(columns).map(([heading, getCell]) => createCell(heading, getCell(row) ?? "–")),
+    ),
   );
   return createElement(
     "table",
@@ -116,9 +128,13 @@ export function createTable(rows, columns, emptyText) {
   );
 }
 
-/** @param {Content} content */
-function createCell(content) {
+/**
+ * @param {string} heading Shown beside the content on a narrow screen.
+ * @param {Content} content
+ */
+function createCell(heading, content) {
   const cell = createElement("td", {}, content);
+  cell.dataset.heading = heading;
   cell.classList.toggle("long", cell.textContent.length > UNBROKEN_CELL_LENGTH_MAX);
   return cell;
 }

@@ -43,21 +43,32 @@ function createOptionElements(options, selectedValue) {
 export function createForm(fields, button, handleSubmit) {
   const alert = createElement("div", { role: "alert" });
   const form = createElement("form", {}, ...fields, button);
+  const container = createElement("div", { tabIndex: -1 }, form, alert);
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
+    // A disabled button would lose the focus to the start of the page.
+    if (document.activeElement === button) container.focus({ preventScroll: true });
     button.disabled = true;
     alert.replaceChildren();
     try {
-      await handleSubmit(
-        Object.fromEntries([...new FormData(form)].map(([name, value]) => [name, String(value).trim()])),
-      );
+      await handleSubmit(readValues(container));
     } catch (error) {
       alert.replaceChildren(createErrorAlert(error));
     }
     button.disabled = false;
+    if (document.activeElement === container) button.focus({ preventScroll: true });
   });
-  return createElement("div", {}, form, alert);
+  return container;
 }
+
+/** @param {HTMLElement} container A result of `createForm`. */
+export const readValues = (container) =>
+  Object.fromEntries(
+    [...new FormData(container.querySelector("form") ?? undefined)].map(([name, value]) => [
+      name,
+      String(value).trim(),
+    ]),
+  );
 
 /** @type {(question: string, buttonText: string, runAction: () => Promise<void>) => void} */
 export function showConfirmation(question, buttonText, runAction) {

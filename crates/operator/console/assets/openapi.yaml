@@ -69,6 +69,16 @@ paths:
           description: An unknown ID has the status unenrolled
           content: { application/json: { schema: { $ref: "#/components/schemas/Explanation" } } }
         default: { $ref: "#/components/responses/Error" }
+  /robots/{id}/report:
+    get:
+      operationId: getRobotReport
+      summary: What the gateways know about a robot. It needs no quorum, and is advisory.
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200":
+          description: From the latest poll
+          content: { application/json: { schema: { $ref: "#/components/schemas/RobotReport" } } }
+        default: { $ref: "#/components/responses/Error" }
   /robots/{id}/contacts:
     get:
       operationId: listContacts
@@ -127,6 +137,14 @@ paths:
     get:
       operationId: listOperationRobots
       summary: All robots of the preview
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { description: In ID order, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Robot" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /operations/{id}/still-revoked:
+    get:
+      operationId: listStillRevokedRobots
+      summary: The present state of the robots in the preview's still_revoked
       parameters: [{ $ref: "#/components/parameters/Id" }]
       responses:
         "200": { description: In ID order, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Robot" } } } } }
@@ -460,8 +478,9 @@ components:
         key_hash: { type: [string, "null"] }
     RobotPage:
       type: object
-      required: [robots, next_cursor, position]
+      required: [robots, next_cursor, position, unknown_mode_count]
       properties:
+        unknown_mode_count: { type: integer, description: The robots that are left out only because their mode is unknown }
         position:
           type: [object, "null"]
           description: From the latest poll. previous_cursor is null if the previous page is the first.
@@ -476,8 +495,9 @@ components:
         next_cursor: { type: [string, "null"] }
     Exposure:
       type: object
-      required: [since, until, contacts, statuses, uncovered_robots, warnings]
+      required: [since, until, contacts, statuses, sites, uncovered_robots, warnings]
       properties:
+        sites: { type: object, description: By the ID of each enrolled contact, additionalProperties: { type: string } }
         statuses: { type: object, description: By the ID of each contact, additionalProperties: { $ref: "#/components/schemas/RobotStatus" } }
         since: { type: string }
         until: { type: string }
@@ -493,11 +513,22 @@ components:
               is_confirmed: { type: boolean, description: False if only the robot in the path reported the contact }
         uncovered_robots: { type: array, items: { type: string }, description: Robots whose reports do not cover the period }
         warnings: { type: array, items: { type: string }, description: Each reason why the list may be incomplete }
+    StatusReport:
+      type: [object, "null"]
+      description: The robot's latest report
+      required: [age_ms, status]
+      properties:
+        age_ms: { type: integer }
+        status: { type: object, required: [conservative_reason], properties: { conservative_reason: { type: [string, "null"] } } }
+    RobotReport:
+      type: object
+      required: [mode, report]
+      properties: { mode: { $ref: "#/components/schemas/Mode" }, report: { $ref: "#/components/schemas/StatusReport" } }
     Explanation:
       type: object
       required: [robot, mode, report, findings, history]
       properties:
-        report: { type: [object, "null"], description: The robot's latest report, required: [age_ms], properties: { age_ms: { type: integer } } }
+        report: { $ref: "#/components/schemas/StatusReport" }
         robot: { $ref: "#/components/schemas/Robot" }
         mode: { $ref: "#/components/schemas/Mode" }
         findings:

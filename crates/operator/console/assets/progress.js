@@ -25,7 +25,7 @@ export const UNAPPLIED_COLUMNS = {
 export const createStillRevokedTable = (robots) =>
   createPagedTable(robots, { "Stays revoked": (robot) => robot.id, Cause: UNAPPLIED_COLUMNS.Cause });
 
-/** @param {Schemas["UnappliedIds"]} undoneIds */
+/** @param {{ id: string, message: string }[]} undoneIds */
 export function describeUndoneIds(undoneIds) {
   if (undoneIds.length === 0) return [];
   return [
@@ -47,8 +47,9 @@ export function describeCorrections(correctedIds) {
 /**
  * @param {Schemas["Operation"]} operation
  * @param {boolean} isInForce Whether a recent read has shown that no applied entry was undone.
+ * @param {Schemas["Robot"][]} changedRobots Those that a lift left revoked, and that have changed since.
  */
-export function createProgress(operation, isInForce) {
+export function createProgress(operation, isInForce, changedRobots) {
   const { state, change, report } = operation;
   const corrections = describeCorrections(report?.corrected_ids ?? []);
   const isRevoked = operation.is_effective && isInForce && change?.action === "revoke";
@@ -69,7 +70,7 @@ export function createProgress(operation, isInForce) {
       corrections,
       describeReversals(report.reversed_entries),
       createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
-      ...describeLift(report),
+      ...describeLift(report, changedRobots),
     ];
   }
   const badges = PROGRESS_STATES.map((step, index) =>
@@ -83,7 +84,7 @@ export function createProgress(operation, isInForce) {
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
     corrections,
     describeReversals(report?.reversed_entries),
-    ...(report ? describeLift(report) : []),
+    ...(report ? describeLift(report, changedRobots) : []),
   ];
 }
 
@@ -93,13 +94,31 @@ function describeReversals(entries) {
   return createAlert("warning", `The change reverses entries that may be newer: ${entries.join("; ")}.`);
 }
 
-/** @param {Schemas["Report"]} report */
-function describeLift({ reinstated_count: reinstatedCount, still_revoked: robots }) {
-  if (robots.length === 0) return [];
-  const verb = robots.length === 1 ? "stays" : "stay";
+/**
+ * @param {Schemas["Report"]} report
+ * @param {Schemas["Robot"][]} changedRobots
+ */
+function describeLift({ reinstated_count: reinstatedCount, still_revoked: leftRobots }, changedRobots) {
+  if (leftRobots.length === 0) return [];
+  const statuses = new Map(changedRobots.map(({ id, status }) => [id, status]));
+  const robots = leftRobots
+    .filter(({ id }) => (statuses.get(id) ?? "revoked") === "revoked")
+    .map((robot) =>
+      statuses.has(robot.id)
+        ? { ...robot, message: "robot has changed since; its page names its revocations" }
+        : robot,
+    );
+  const endedIds = changedRobots
+    .filter(({ status }) => status !== "revoked")
+    .map(({ id, status }) => ({
+      id,
+      message: `its other revocations have ended; the robot is now ${status}`,
+    }));
+  const remainder = `, ${robots.length} ${robots.length === 1 ? "stays" : "stay"} revoked`;
   return [
-    createAlert("neutral", `${reinstatedCount} reinstated, ${robots.length} ${verb} revoked.`),
+    createAlert("neutral", `${reinstatedCount} reinstated${robots.length > 0 ? remainder : ""}.`),
     createStillRevokedTable(robots),
+    ...describeUndoneIds(endedIds),
   ];
 }
 

@@ -1,4 +1,4 @@
-// A paged table in which the operator selects the rows for one action.
+// A paged table in which the operator selects the rows for one action. No row is selected unseen.
 
 /** @import { Content } from "./dom.js" */
 import { createButton, createElement, createRow, formatCount } from "./dom.js";
@@ -19,38 +19,35 @@ export class SelectionState {
  * @param {SelectionState} state
  * @param {object} action
  * @param {(robotCount: string) => string} action.formatLabel
- * @param {(robot: Robot) => boolean} action.isPreselected
- * @param {boolean} [action.isDisabled]
+ * @param {(robot: Robot) => boolean} [action.isSelectable]
+ * @param {(robot: Robot) => boolean} [action.isBusy] Disables the action while such a robot is selected.
  * @param {(robots: Robot[]) => Promise<void>} action.submitSelection
  */
 export function createSelectionTable(
   robots,
   columns,
   state,
-  { formatLabel, isPreselected, isDisabled = false, submitSelection },
+  { formatLabel, isSelectable = () => true, isBusy = () => false, submitSelection },
 ) {
   /** @type {(robot: Robot) => string} A choice does not pass to another key that claims the ID. */
   const getChoiceKey = ({ id, key_hash }) => (key_hash ? `${id}=${key_hash}` : id);
   /** @type {(robot: Robot) => boolean} */
-  const isSelected = (robot) =>
-    state.choices.get(getChoiceKey(robot)) ?? (state.choices.size === 0 && isPreselected(robot));
+  const isSelected = (robot) => isSelectable(robot) && state.choices.get(getChoiceKey(robot)) === true;
   const button = createElement("button", {});
   const updateButton = () => {
-    const count = robots.filter(isSelected).length;
-    button.textContent = formatLabel(formatCount(count, "robot"));
-    button.disabled = isDisabled || count === 0;
+    const selection = robots.filter(isSelected);
+    button.textContent = formatLabel(formatCount(selection.length, "robot"));
+    button.disabled = selection.length === 0 || selection.some(isBusy);
   };
   /** @param {Robot} robot */
   const createCheckbox = (robot) => {
+    if (!isSelectable(robot)) return null;
     const input = createElement("input", {
       type: "checkbox",
       checked: isSelected(robot),
       ariaLabel: `Select ${robot.id}`,
     });
     input.addEventListener("change", () => {
-      // The first choice fixes the selection, so a robot that appears later does not join it.
-      if (state.choices.size === 0)
-        state.choices = new Map(robots.map((row) => [getChoiceKey(row), isPreselected(row)]));
       state.choices.set(getChoiceKey(robot), input.checked);
       updateButton();
     });

@@ -22,7 +22,10 @@ export function updateChildren(parent, children) {
     const successor =
       controls.find((control) => control.isEqualNode(focusedElement)) ??
       controls.find((control) => control.matches("a") && control.textContent === focusedElement.textContent);
-    successor?.focus({ preventScroll: true });
+    // Without one, the next Tab continues from this part of the page.
+    (successor ?? Object.assign(/** @type {HTMLElement} */ (parent), { tabIndex: -1 })).focus({
+      preventScroll: true,
+    });
   }
 }
 

@@ -113,7 +113,7 @@ pub(crate) struct Preview {
     unchanged_ids: Vec<RobotId>,
     skipped_titles: Vec<String>,
     not_applied: Vec<UnappliedId>,
-    still_revoked: Vec<StillRevokedRobot>,
+    pub(crate) still_revoked: Vec<StillRevokedRobot>,
     corrected_ids: Vec<CorrectedId>,
     revocations: Vec<RevocationSummary>,
 }

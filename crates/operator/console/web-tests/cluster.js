@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, statfsSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -33,6 +33,32 @@ function listChildProcesses(parent) {
     pid: Number(pid),
     args: readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0").slice(1, -1),
   }));
+}
+
+/** Starts a cluster in its own mount namespace, on a file system of 1 GiB. */
+export async function startClusterOnSmallDisk() {
+  const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
+  const script = 'mount -t tmpfs -o size=1g,mode=700 tmpfs "$0" && exec "$@"';
+  const options = process.getuid() === 0 ? [] : ["--map-root-user"];
+  const prefix = ["unshare", ...options, "--mount", "bash", "-c", script, directory];
+  const { child, url } = await startProcess(
+    ["dev", "--data-dir", directory, "--robots", 3],
+    "kill -CONT",
+    prefix,
+  );
+  const mountPoint = `/proc/${child.pid}/root${directory}`;
+  return {
+    url,
+    fillDisk(usedPercent) {
+      const { blocks, bfree, bsize } = statfsSync(mountPoint);
+      const size = Math.round((blocks * usedPercent) / 100 - (blocks - bfree)) * bsize;
+      execFileSync("fallocate", ["--length", size, `${mountPoint}/filler-${usedPercent}`]);
+    },
+    async stopProcesses() {
+      await stopProcess(child, "SIGTERM");
+      rmSync(directory, { recursive: true });
+    },
+  };
 }
 
 export async function startCluster(robotCount, neighbourCount) {

@@ -5,12 +5,14 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
 import {
+  assertControlsFit,
   callApi,
   clickButton,
   clickLink,
   cluster,
   page,
   pageErrors,
+  PHONE_SIZE,
   saveScreenshot,
   TABLET_SIZE,
   TIMEOUT_MS,
@@ -58,9 +60,14 @@ test("contacts on any page are selected and revoked from the list", async () => 
   const ids = ["south-0000", ...Array.from({ length: 253 }, (_, index) => `x-${index}`), "south-0001"];
   const contacts = ids.map((id) => ({ ...result.contacts[0], id }));
   const statuses = Object.fromEntries(ids.map((id, index) => [id, index === 0 ? "revoked" : "active"]));
-  await page.route("**/contacts?*", (route) => route.fulfill({ json: { ...result, contacts, statuses } }));
+  const sites = Object.fromEntries(ids.map((id) => [id, "south"]));
+  await page.route("**/contacts?*", (route) =>
+    route.fulfill({ json: { ...result, contacts, statuses, sites } }),
+  );
   await page.goto(`${cluster.origin}/#/contacts/north-0007`);
-  await waitForText("Revoke 254 robots…");
+  await waitForText("Revoke 0 robots…");
+  await clickButton("Select all");
+  await waitForText("Revoke 255 robots…");
   await page.getByRole("row", { name: /south-0000 revoked/ }).waitFor();
   await saveScreenshot("contact-selection");
   await clickButton("Select none");
@@ -78,5 +85,37 @@ test("contacts on any page are selected and revoked from the list", async () => 
   await clickButton("Revoke 1 robot");
   await waitForText("✓ acknowledged");
   assert.equal((await callApi("/robots/south-0001")).result.robot.status, "revoked");
+  await page.unrouteAll();
+});
+
+test("the controls of the contacts page fit a phone", async () => {
+  await page.setViewportSize(PHONE_SIZE);
+  await page.goto(`${cluster.origin}/#/contacts/north-0007`);
+  await waitForText("Revoke 0 robots…");
+  await assertControlsFit("contacts");
+  await page.setViewportSize(TABLET_SIZE);
+});
+
+test("a responder is not offered the contacts of another site", async () => {
+  const server = await cluster.startConsole(cluster.addOperator("eva", "responder", "south"));
+  await page.goto(server.url);
+  await waitForText("of south)");
+  await page.goto(`${server.origin}/#/contacts/north-0007`);
+  await waitForText("This console cannot revoke robots of north.");
+  assert.equal(await page.locator("main :is([type=checkbox], button:has-text('Revoke'))").count(), 0);
+});
+
+test("the page of a slowed robot names its untrusted neighbour", { timeout: 4 * TIMEOUT_MS }, async () => {
+  // Neighbours change every few seconds, so most of the site is revoked.
+  const ids = Array.from({ length: 80 }, (_, index) => `north-${String(index + 40).padStart(4, "0")}`);
+  cluster.runCommand("robot", "revoke", ...ids, "--reason", "recall", "--yes");
+  await page.goto(`${cluster.origin}/#/robots/north-0007`);
+  const problem = page.locator(".alert", { hasText: "a neighbour is untrusted" });
+  const link = problem.getByRole("link", { name: "(revoked)" }).first();
+  assert.ok(ids.includes((await link.innerText({ timeout: 3 * TIMEOUT_MS })).split(" ")[0]));
+  await saveScreenshot("untrusted-neighbour");
+  await clickLink("Robots that were near");
+  await waitForText(/Not trusted now: north-\d+ \(revoked\)/);
+  assert.ok(await page.getByRole("button", { name: "Revoke 0 robots…" }).isDisabled());
   assert.deepEqual(pageErrors, []);
 });

@@ -1,6 +1,7 @@
 // Gives each test file that imports it one cluster and one browser page, which its tests share in order.
 // With SCREENSHOT_DIRECTORY set, each page is saved there.
 
+import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
 import { after, before } from "node:test";
 
@@ -11,6 +12,7 @@ import { startCluster } from "./cluster.js";
 
 export const TIMEOUT_MS = 60_000;
 export const TABLET_SIZE = { width: 768, height: 1024 };
+export const PHONE_SIZE = { width: 360, height: 740 };
 const DESKTOP_SIZE = { width: 1280, height: 800 };
 
 export let browser, callApi, cluster, page;
@@ -43,6 +45,23 @@ after(async () => {
 export async function saveScreenshot(name) {
   const directory = process.env.SCREENSHOT_DIRECTORY;
   if (directory) await page.screenshot({ path: `${directory}/${name}.png` });
+}
+
+/** Asserts that no control needs sideways scrolling. */
+export async function assertControlsFit(name) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (directory) await page.screenshot({ path: `${directory}/phone-${name}.png`, fullPage: true });
+  const clippedControls = await page.locator("main :is(button, input, .button)").evaluateAll((controls) =>
+    controls
+      .filter((control) => {
+        const { left, right } = control.getBoundingClientRect();
+        const limit = (control.closest("section") ?? control.ownerDocument.body).getBoundingClientRect()
+          .right;
+        return left < 0 || right > Math.min(limit, globalThis.innerWidth);
+      })
+      .map((control) => control.ariaLabel ?? control.textContent),
+  );
+  assert.deepEqual(clippedControls, [], name);
 }
 
 export const clickLink = (name) => page.getByRole("link", { name, exact: true }).click();

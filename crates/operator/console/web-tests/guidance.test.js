@@ -107,6 +107,29 @@ test("each page says who can do what the console's role cannot, and does not off
   }
 });
 
+test("a robot's page offers only the actions that its state allows, and no command for them", async () => {
+  const runChange = (...args) => cluster.runCommand("robot", ...args, "--reason", "test", "--yes");
+  runChange("retire", "north-0010");
+  runChange("revoke", "north-0011", "blocked-1", "--block-unknown");
+  runChange("enrol", "zoneless-1", "--site", "north", "--key-hash", "ab".repeat(32));
+  for (const [id, expectedText, expectedActions] of [
+    ["north-0010", "Retirement is permanent", []],
+    ["unknown-1", "add or approve the robot", []],
+    ["blocked-1", "The ID was blocked", []],
+    ["north-0011", "reinstate it", ["Reinstate…"]],
+    ["zoneless-1", "Admit it to a zone", ["Revoke…", "Admit to zones…"]],
+  ]) {
+    await page.goto(`${cluster.origin}/#/robots/${id}`);
+    await waitForText(expectedText);
+    assert.deepEqual(
+      await page.locator("main .button", { hasText: "…" }).allInnerTexts(),
+      expectedActions,
+      id,
+    );
+    assert.doesNotMatch(await getMainText(), /qlease robot (admit|reinstate|enrol|revoke)/, id);
+  }
+});
+
 test("the Replicas page shows each disk, and a banner names one that is low", async () => {
   await page.goto(`${cluster.origin}/#/replicas`);
   await page

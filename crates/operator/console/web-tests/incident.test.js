@@ -166,7 +166,14 @@ test("the audit log is filtered and downloaded as on the command line", async ()
     .runProgram("audit", "list", "--robot", "north-0003", "--reason", "ölspur", "--csv")
     .toString();
   assert.equal(readFileSync(await download.path(), "utf8"), `\ufeff${expected}`);
-  assert.equal(expected.match(/"'=cmd/g).length, 3);
+  assert.equal(expected.match(/"'=cmd/g).length, 1);
+  assert.deepEqual([...new Set(expected.match(/north-\d+/g))], ["north-0003"]);
+
+  // A download applies a filter that is typed and not yet submitted.
+  await page.getByLabel("Robot ID").fill("north-0002");
+  const [typedDownload] = await Promise.all([page.waitForEvent("download"), clickButton("Download CSV")]);
+  assert.deepEqual(readFileSync(await typedDownload.path(), "utf8").match(/north-\d+/g), ["north-0002"]);
+  await page.getByRole("link", { name: /^revoke north-0002/ }).waitFor();
 
   await page.getByLabel("Until").fill("2020-01-02T09:00");
   await clickButton("Filter");

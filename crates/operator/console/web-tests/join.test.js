@@ -129,6 +129,12 @@ test("a banner names the robot whose key is cloned", async () => {
     ["robot-0", "clone"].map((name) => ({ args: ["agent", "run", "--config", getPath(name, "agent.toml")] })),
   );
   await page.locator(".alert", { hasText: "Cloned keys" }).getByRole("link", { name: "new-1" }).click();
-  await waitForText("key is cloned");
+  await waitForText(/key is cloned.*Revoke the robot/);
+  cluster.runCommand("robot", "revoke", "new-1", "--reason", "clone", "--yes");
+  await waitForText("The robot was revoked");
+  assert.doesNotMatch(await page.locator("main").innerText(), /Revoke the robot/);
+  await page.goto(`${cluster.origin}/#/robots?search=new-`);
+  await page.getByRole("row", { name: /new-1.*cloned key/ }).waitFor();
+  assert.equal(await page.getByRole("cell", { name: "cloned key" }).count(), 1);
   assert.deepEqual(pageErrors, []);
 });

@@ -35,3 +35,20 @@ test("a lift that leaves a robot revoked succeeds, and the robot's page names wh
   assert.doesNotMatch(problems, /oil spill/);
   assert.deepEqual(pageErrors, []);
 });
+
+test("the open page of a lift follows later changes of its robots", async () => {
+  revokeRobots("stolen key", "north-0011");
+  const digest = revokeRobots("oil spill", "north-0011", "north-0012");
+  await page.goto(`${cluster.origin}/#/decisions/${digest}`);
+  await clickButton("Lift this revocation…");
+  await page.getByLabel("Reason").fill("cleaned");
+  await clickButton("Reinstate 1 robot");
+  await waitForText("1 reinstated, 1 stays revoked.");
+  cluster.runCommand("robot", "reinstate", "north-0011", "--reason", "found", "--yes");
+  await waitForText("No longer in force for 1 robot.");
+  await page.getByRole("row", { name: /north-0011.*now active/ }).waitFor();
+  assert.doesNotMatch(await page.locator("main").innerText(), /stays revoked/i);
+  revokeRobots("second spill", "north-0012");
+  await page.getByRole("row", { name: /north-0012.*now revoked/ }).waitFor();
+  assert.deepEqual(pageErrors, []);
+});

@@ -14,7 +14,7 @@ import {
   formatCount,
   formatState,
 } from "../dom.js";
-import { createField, createForm, createNameInput } from "../form.js";
+import { createField, createForm, createNameInput, readValues } from "../form.js";
 import { createPageLinks } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
 
@@ -108,14 +108,27 @@ function createFilterForm(filter) {
     createField("Reason contains", createNameInput("reason", filter)),
     ...createPeriodFields(filter),
   ];
+  /** @param {Record<string, string>} values */
+  const formatFilter = (values) => formatQuery({ ...values, ...parsePeriod(values) });
   const filterForm = createForm(fields, createElement("button", {}, "Filter"), (values) => {
-    location.hash = `/decisions?${formatQuery({ ...values, ...parsePeriod(values) })}`;
+    location.hash = `/decisions?${formatFilter(values)}`;
   });
+  let isEdited = false;
+  filterForm.addEventListener("input", () => (isEdited = true));
+  const downloadMatches = async () => {
+    const query = isEdited ? formatFilter(readValues(filterForm)) : formatQuery(filter);
+    await downloadFile(`/decisions.csv?${query}`, "qlease-audit.csv");
+    if (isEdited && filterForm.isConnected) location.hash = `/decisions?${query}`;
+  };
   const { timeZone } = Intl.DateTimeFormat().resolvedOptions();
   const downloadForm = createForm(
-    [createNote(`Times are in ${timeZone}. The file has every page of the list below, with times in UTC.`)],
+    [
+      createNote(
+        `Times are in ${timeZone}. The file has every entry that matches these fields, with times in UTC.`,
+      ),
+    ],
     createElement("button", { className: "secondary" }, "Download CSV"),
-    () => downloadFile(`/decisions.csv?${formatQuery(filter)}`, "qlease-audit.csv"),
+    downloadMatches,
   );
   return createElement("section", { className: "stack" }, filterForm, downloadForm);
 }

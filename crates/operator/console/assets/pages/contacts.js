@@ -2,6 +2,7 @@
 
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
+import { listUntrustedLinks } from "../advice.js";
 import { callApi, formatQuery, getOverview } from "../api.js";
 import {
   createAlert,
@@ -13,13 +14,14 @@ import {
   createSection,
   createTime,
   formatCount,
+  joinLinks,
   localizeTimes,
 } from "../dom.js";
 import { formatLiteralIds, getDraft, openPreview, saveDraft } from "../draft.js";
 import { createField, createForm } from "../form.js";
 import { createPagedTable } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
-import { createPermissionNote } from "../permissions.js";
+import { createPermissionNote, getPermissions } from "../permissions.js";
 import { createSelectionTable, SelectionState } from "../selection.js";
 
 /** @type {PageFactory} */
@@ -51,7 +53,7 @@ export const createContactPage = ({ key: id, parameters }) => ({
  * @param {Schemas["Overview"]} overview
  */
 function createResultSection(id, exposure, overview) {
-  const { since, until, contacts, statuses, uncovered_robots: uncoveredRobots, warnings } = exposure;
+  const { since, until, contacts, statuses, sites, uncovered_robots: uncoveredRobots, warnings } = exposure;
   /** @type {Record<string, (contact: (typeof contacts)[number]) => Node | string>} */
   const columns = {
     Robot: (contact) => createLink(`robots/${contact.id}`, contact.id),
@@ -61,10 +63,19 @@ function createResultSection(id, exposure, overview) {
     "Reported by": (contact) => (contact.is_confirmed ? contact.id : `only ${id}`),
   };
   const selection = loadSelection();
-  const table = overview.can_remove_trust
+  /** @param {{ id: string }} contact */
+  const canRevoke = (contact) =>
+    Object.hasOwn(sites, contact.id) && getPermissions(overview, sites[contact.id]).canRemoveTrust;
+  const refusedSites = new Set(
+    contacts
+      .filter((contact) => !canRevoke(contact))
+      .flatMap(({ id }) => (Object.hasOwn(sites, id) ? sites[id] : [])),
+  );
+  const untrustedLinks = listUntrustedLinks(exposure);
+  const table = contacts.some(canRevoke)
     ? createSelectionTable(contacts, columns, selection, {
         formatLabel: (robotCount) => `Revoke ${robotCount}…`,
-        isPreselected: (contact) => statuses[contact.id] === "active",
+        isSelectable: canRevoke,
         submitSelection: (robots) =>
           openPreview({ action: "revoke", ...formatLiteralIds(robots.map((robot) => robot.id)) }),
       })
@@ -74,7 +85,10 @@ function createResultSection(id, exposure, overview) {
     `${formatCount(contacts.length, "robot")} had a contact`,
     ...warnings.map((warning) => createAlert("warning", warning)),
     createElement("p", {}, ...localizeTimes(`From ${since} to ${until}. The list is advisory.`)),
-    createPermissionNote(overview, { removal: "revoke robots" }),
+    untrustedLinks.length > 0 ? createAlert("warning", "Not trusted now", ...joinLinks(untrustedLinks)) : "",
+    ...[...refusedSites].map((site) =>
+      createPermissionNote(overview, { removal: `revoke robots of ${site}` }, site),
+    ),
     contacts.length > 0 ? table : createNote("No contact was reported."),
     ...createIdField(
       "All IDs",

@@ -3,6 +3,7 @@
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
 import { callApi, getOverview } from "../api.js";
+import { ApprovalLog } from "../approval.js";
 import {
   createAlert,
   createBadge,
@@ -64,16 +65,8 @@ class TokenPage {
     { hidden: true },
     createField("Token file, if another operator created this token", this.fileInput),
   );
-  result = createElement("div", { role: "status" });
+  approvals = new ApprovalLog();
   selection = new SelectionState();
-  /** @type {Schemas["Report"] | undefined} The approval whose outcome is still unknown. */
-  pendingReport;
-  /** True from the start of an approval until a waiting list that was requested after its end has loaded. */
-  isApproving = false;
-  /** @type {((value?: unknown) => void) | undefined} Set while `approveRobots` waits for that list. */
-  notifyListLoaded;
-  /** @type {{ ids: Set<string>, listLoad: Promise<unknown> } | undefined} The last approval that has ended. */
-  lastApproval;
 
   /** @param {string} id */
   constructor(id) {
@@ -82,11 +75,10 @@ class TokenPage {
     this.fileInput.addEventListener("change", requestRefresh);
   }
 
-  loadControls = async () => createElement("div", {}, this.fileField, this.result);
+  loadControls = async () => createElement("div", {}, this.fileField, this.approvals.element);
 
   async loadContent() {
-    const { notifyListLoaded } = this;
-    await this.resolveApproval();
+    await this.approvals.resolveOutcomes();
     /** @type {[Schemas["Overview"], Schemas["JoinToken"][]]} */
     const [overview, tokens] = await Promise.all([getOverview(), callApi("/join-tokens")]);
     const token = tokens.find(({ id }) => id === this.id);
@@ -105,14 +97,12 @@ class TokenPage {
     if (permissionNote) return [summary];
     try {
       /** @type {Schemas["WaitingList"]} */
-      const list = await this.callTokenApi("waiting", { token_file: await this.readFile() });
+      const list = await this.approvals.reloadList(async () =>
+        this.callTokenApi("waiting", { token_file: await this.readFile() }),
+      );
       this.refreshIntervalMs =
         list.robots.length > LONG_LIST.robotCount ? LONG_LIST.refreshIntervalMs : undefined;
-      if (notifyListLoaded) {
-        [this.isApproving, this.notifyListLoaded] = [false, undefined];
-        notifyListLoaded();
-      }
-      return [summary, ...createWaitingList(list, this.selection, this.approveRobots, this.isApproving)];
+      return [summary, ...createWaitingList(list, this.selection, this.approveRobots, this.approvals.isBusy)];
     } catch (error) {
       // A leaked token must remain revocable without its file or a gateway.
       this.fileField.hidden = false;
@@ -126,58 +116,20 @@ class TokenPage {
   callTokenApi = (action, body) => callApi(`/join-tokens/${encodeURIComponent(this.id)}/${action}`, body);
 
   /** @param {Schemas["WaitingRobot"][]} selection */
-  approveRobots = async (selection) => {
-    // The buttons of other robots can still be enabled beside the last approval's result.
-    if (this.notifyListLoaded && !selection.some(({ id }) => this.lastApproval?.ids.has(id))) {
-      await this.lastApproval?.listLoad;
-    }
-    if (this.isApproving) return;
-    this.isApproving = true;
+  approveRobots = (selection) => {
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
-    this.pendingReport = undefined;
-    this.result.replaceChildren(createAlert("neutral", `Approving ${formatCount(robots.length, "robot")}…`));
-    // A refresh replaces the button's form, so an error there would vanish.
-    try {
-      /** @type {Schemas["Report"]} */
-      const report = await this.callTokenApi("approve", { robots, token_file: await this.readFile() });
-      this.showReport(report);
-    } catch (error) {
-      this.result.replaceChildren(createErrorAlert(error));
-    }
-    this.result.scrollIntoView({ block: "nearest" });
-    requestRefresh();
-    // The shown list still has the approved robots, so their form stays disabled until it is reloaded.
-    const listLoad = new Promise((resolve) => (this.notifyListLoaded = resolve));
-    this.lastApproval = { ids: new Set(robots.map(({ id }) => id)), listLoad };
-    await listLoad;
+    return this.approvals.approveRobots(
+      robots.map(({ id }) => id),
+      async () => this.callTokenApi("approve", { robots, token_file: await this.readFile() }),
+    );
   };
-
-  /** @param {Schemas["Report"]} report */
-  showReport(report) {
-    this.pendingReport = report.unknown_count > 0 ? report : undefined;
-    this.result.replaceChildren(...createReport(report));
-  }
-
-  /** Replaces an unknown outcome with the log's, once all its decisions are acknowledged. */
-  async resolveApproval() {
-    const report = this.pendingReport;
-    if (!report) return;
-    /** @type {Schemas["DecisionStatus"][]} */
-    const statuses = await Promise.all(report.decisions.map(({ digest }) => callApi(`/decisions/${digest}`)));
-    if (this.pendingReport !== report || statuses.some(({ state }) => state !== "acknowledged")) return;
-    const entries = statuses
-      .flatMap(({ decision }) => decision?.entries ?? [])
-      .map(({ target, result, error }) => ({ id: target, result, error }));
-    const appliedCount = entries.filter(({ result }) => result === "applied").length;
-    this.showReport({ ...report, decisions: [], entries, applied_count: appliedCount, unknown_count: 0 });
-  }
 
   /** @param {Schemas["JoinToken"]} token */
   createRevocationControl({ state }) {
     const revokeToken = async () => {
       await this.callTokenApi("revoke", {});
-      this.pendingReport = undefined;
-      this.result.replaceChildren(
+      this.approvals.removeResults(({ report }) => !report?.unknown_count);
+      this.approvals.element.append(
         createAlert("success", "The token is revoked. The robots that it enrolled stay."),
       );
       requestRefresh();
@@ -266,9 +218,9 @@ const createTokenTable = (tokens) =>
  * @param {Schemas["WaitingList"]} list
  * @param {SelectionState} selection
  * @param {(robots: Schemas["WaitingRobot"][]) => Promise<void>} approveRobots
- * @param {boolean} isApproving
+ * @param {(id: string) => boolean} isBusy
  */
-function createWaitingList({ token, robots, warnings }, selection, approveRobots, isApproving) {
+function createWaitingList({ token, robots, warnings }, selection, approveRobots, isBusy) {
   const isUsable = token.state === "usable";
   /** @type {Record<string, (robot: Schemas["WaitingRobot"]) => Node | string>} */
   const columns = {
@@ -288,12 +240,12 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
         conflicts,
         {
           ...columns,
-          Problem: (robot) => robot.problem,
+          Problem: (robot) => robot.problem?.replace("approve ID=KEY_HASH", "choose that key") ?? null,
           Action: (robot) =>
             robot.is_approvable
               ? createForm(
                   [],
-                  createElement("button", { disabled: !isUsable || isApproving }, "Choose this key"),
+                  createElement("button", { disabled: !isUsable || isBusy(robot.id) }, "Choose this key"),
                   () => approveRobots([robot]),
                 )
               : null,
@@ -306,9 +258,7 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
       isUsable && ready.length > 0
         ? createSelectionTable(ready, columns, selection, {
             formatLabel: (robotCount) => `Approve ${robotCount}`,
-            // A robot can arrive or change its key just before the click, so none is ticked unseen.
-            isPreselected: () => false,
-            isDisabled: isApproving,
+            isBusy: (robot) => isBusy(robot.id),
             submitSelection: approveRobots,
           })
         : createTable(ready, columns, "No robot waits with this token."),
@@ -317,24 +267,4 @@ function createWaitingList({ token, robots, warnings }, selection, approveRobots
       ),
     ),
   ];
-}
-
-/** @param {Schemas["Report"]} report */
-function createReport(report) {
-  const errors = [
-    ...report.decisions.flatMap(({ error }) => error ?? []),
-    ...report.not_applied.map(({ id, message }) => `${id}: ${message}`),
-    ...report.entries.flatMap(({ id, error }) => (error ? `${id}: ${error}` : [])),
-  ];
-  const summary = [
-    report.applied_count > 0 &&
-      `The enrolment of ${formatCount(report.applied_count, "robot")} is acknowledged.`,
-    report.unknown_count > 0 &&
-      `The outcome for ${formatCount(report.unknown_count, "robot")} is unknown. This page shows it if the approval commits.`,
-    report.applied_count + report.unknown_count === 0 && "No robot was enrolled.",
-  ]
-    .filter(Boolean)
-    .join(" ");
-  if (errors.length === 0) return [createAlert("success", summary)];
-  return [createAlert("error", summary), createTable(errors, { "Not acknowledged": (error) => error }, "")];
 }

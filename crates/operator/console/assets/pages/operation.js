@@ -61,10 +61,14 @@ class OperationPage {
   correctionError = null;
   /** @type {{ id: string, robots: Schemas["Robot"][], revocations: Schemas["Revocations"] | null } | undefined} */
   selection;
-  /** @type {string[]} The decisions of a removal that is applied, and that a later decision can undo. */
+  /** @type {string[]} The decisions of a change that is applied, and that a later decision can undo. */
   appliedDigests = [];
   /** @type {Schemas["UnappliedIds"] | null} Null unless the last read of the robots' state succeeded. */
   undoneIds = null;
+  /** @type {Schemas["Report"] | null} */
+  report = null;
+  /** @type {Schemas["Robot"][]} The robots that a lift left revoked, and that have changed since. */
+  changedRobots = [];
   /** Whether the console has no operation with this ID, as after its restart. */
   isForgotten = false;
 
@@ -90,12 +94,22 @@ class OperationPage {
       const undoneIds = [];
       for (const digest of digests) undoneIds.push(...((await loadStatus(digest)).undone ?? []));
       this.undoneIds = digests.length > 0 ? undoneIds : null;
+      await this.loadChangedRobots();
     } catch (error) {
       this.undoneIds = null;
       throw error;
     }
     return [];
   };
+
+  async loadChangedRobots() {
+    if (!this.report?.still_revoked.length) return;
+    // A robot's last entry has its highest version.
+    const versions = new Map(this.report.entries.map(({ id, version }) => [id, version ?? Infinity]));
+    /** @type {Schemas["Robot"][]} */
+    const robots = await callApi(`/operations/${this.id}/still-revoked`);
+    this.changedRobots = robots.filter(({ id, version }) => version > (versions.get(id) ?? Infinity));
+  }
 
   async createContent() {
     try {
@@ -113,7 +127,7 @@ class OperationPage {
     if (operation.state === "replaced")
       return operation.replaced_by ? createReplacementNotice(id) : this.createFailedEditNotice();
     if (digests.length > 0) saveDigests(id, digests);
-    this.appliedDigests = report?.effective_at ? digests : [];
+    [this.report, this.appliedDigests] = [report, report?.applied_count ? digests : []];
     const isPreview = operation.state === "previewed";
     const replaceId = isPreview && this.draft ? this.replaceId : null;
     const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
@@ -125,7 +139,7 @@ class OperationPage {
       ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
       : [
           ...describeUndoneIds(this.undoneIds ?? []),
-          ...createProgress(operation, this.undoneIds?.length === 0),
+          ...createProgress(operation, this.undoneIds?.length === 0, this.changedRobots),
           describeUnchangedRobots({ ...operation, unchanged_ids: report?.unchanged_ids ?? [] }),
           createRow(...links),
         ];

@@ -65,7 +65,7 @@ pub(super) async fn list_decisions(
     Query(query): Query<DecisionQuery>,
 ) -> ApiResult<Vec<ListedDecision>> {
     let limit = validate_page_size(query.limit)?;
-    let mut search = start_search(&state.client, query).await?;
+    let mut search = start_search(&state.get_read_client(), query).await?;
     let summaries = search.read_matches(limit).await?;
     let decisions = summaries.into_iter().map(|mut summary| {
         let entry_count = summary.entries.len();
@@ -93,7 +93,7 @@ pub(super) async fn download_decisions(
     }
     let search = start_search(&state.client, query).await?;
     let rows = stream::try_unfold(search, |mut search| async move {
-        let decisions = search.read_matches(CSV_BATCH_SIZE).await?;
+        let decisions = search.read_matching_entries(CSV_BATCH_SIZE).await?;
         let rows = encode_csv(&decisions).split_off(encode_csv(&[]).len());
         Ok::<_, ClientError>((!decisions.is_empty()).then_some((rows, search)))
     });
@@ -130,7 +130,7 @@ pub(super) async fn get_decision(state: SharedState, Path(text): Path<String>) -
             "digest": digest, "state": operation.state, "results": [], "decision": null, "message": message,
         })));
     }
-    let status = state.client.get_decision_status(digest).await?;
+    let status = state.get_read_client().get_decision_status(digest).await?;
     let mut body = json!(status);
     if status.state == DecisionState::NotCommitted {
         body["message"] = state.client.describe_uncommitted_decision(digest).into();

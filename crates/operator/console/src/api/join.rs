@@ -55,7 +55,7 @@ pub(super) fn create_router() -> Router<Arc<ApiState>> {
 }
 
 async fn list_tokens(state: SharedState) -> ApiResult<Vec<TokenView>> {
-    Ok(Json(state.client.list_join_tokens().await?))
+    Ok(Json(state.get_read_client().list_join_tokens().await?))
 }
 
 async fn create_token(

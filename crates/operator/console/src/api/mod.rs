@@ -23,6 +23,7 @@ use crate::registry_cache::RegistryCache;
 
 const DEFAULT_PAGE_SIZE: usize = 50;
 const PAGE_SIZE_MAX: usize = 1000;
+const OUTAGE_READ_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 
 type SharedState = axum::extract::State<Arc<ApiState>>;
 type ApiResult<T> = Result<axum::Json<T>, ApiError>;
@@ -42,6 +43,16 @@ impl ApiState {
     fn get_snapshot(&self) -> Arc<Snapshot> {
         self.snapshots.borrow().clone()
     }
+
+    /// Returns the client for a page's periodic read, which fails quickly during a known outage.
+    /// A browser has six connections for all its tabs, and waiting reads would use them up.
+    fn get_read_client(&self) -> Client {
+        let snapshot = self.get_snapshot();
+        match !snapshot.health.has_quorum && self.registry.borrow().read_error.is_some() {
+            true => self.client.with_timeout(OUTAGE_READ_TIMEOUT),
+            false => self.client.clone(),
+        }
+    }
 }
 
 pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
@@ -51,6 +62,11 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/sites/{site}/zones", get(fleet::list_zones))
         .route("/robots", get(robots::list_robots))
         .route("/robots/{id}", get(robots::get_robot))
+        .route("/robots/{id}/report", get(robots::get_report))
+        .route(
+            "/operations/{id}/still-revoked",
+            get(robots::list_still_revoked),
+        )
         .route("/robots/{id}/contacts", get(robots::list_contacts))
         .route("/operator", get(signer::get_operator))
         .route("/operations", post(operations::create_operation))

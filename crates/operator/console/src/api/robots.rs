@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use qlease_client::{
-    Explanation, Exposure, ExposurePeriod, ReportedMode, RobotView, RobotViewPage, Selector,
-    parse_labels,
+    Client, Explanation, Exposure, ExposurePeriod, ReportedMode, RobotView, RobotViewPage,
+    Selector, parse_labels,
 };
 use qlease_core::RobotId;
+use qlease_core::status::ReportedStatus;
 use qlease_registry::RobotStatus;
 use serde::{Deserialize, Serialize};
 
 use super::fleet::get_sites;
-use super::{ApiResult, ApiState, PAGE_SIZE_MAX, Path, Query, SharedState, validate_page_size};
+use super::{ApiResult, PAGE_SIZE_MAX, Path, Query, SharedState, validate_page_size};
 use crate::error::ApiError;
 use crate::monitor::{POLL_INTERVAL, Snapshot};
 
@@ -42,6 +43,8 @@ pub(super) struct RobotPage {
     robots: Vec<WithMode<RobotView>>,
     next_cursor: Option<RobotId>,
     position: Option<PagePosition>,
+    /// The robots that are left out only because their mode is unknown.
+    unknown_mode_count: usize,
 }
 
 /// Where a page is among all matches, according to the console's copy of the registry.
@@ -65,6 +68,12 @@ pub(super) struct ContactList {
     #[serde(flatten)]
     exposure: Exposure,
     statuses: BTreeMap<RobotId, RobotStatus>,
+    sites: BTreeMap<RobotId, String>,
+}
+
+#[derive(Serialize)]
+pub(super) struct RobotReport {
+    report: Option<ReportedStatus>,
 }
 
 pub(super) async fn list_robots(
@@ -85,17 +94,25 @@ pub(super) async fn list_robots(
         .mode
         .or(query.conservative.then_some(ReportedMode::Conservative));
     let position = locate_page(&snapshot, &selector, mode, query.cursor.as_ref(), limit);
+    let unknown_mode_count = mode
+        .filter(|mode| *mode != ReportedMode::Unknown)
+        .and_then(|_| {
+            locate_page(
+                &snapshot,
+                &selector,
+                Some(ReportedMode::Unknown),
+                None,
+                limit,
+            )
+        })
+        .map_or(0, |position| position.total_count);
+    let client = state.get_read_client();
     let page = match mode {
         Some(mode) => {
             let ids = find_robots_in_mode(&snapshot, mode, &selector, query.cursor.as_ref())?;
-            search_among_robots(&state, selector, &ids, limit).await?
+            search_among_robots(&client, selector, &ids, limit).await?
         }
-        None => {
-            state
-                .client
-                .search_robots(&selector, query.cursor, limit)
-                .await?
-        }
+        None => client.search_robots(&selector, query.cursor, limit).await?,
     };
     let robots = page.robots.into_iter().map(|robot| WithMode {
         mode: get_mode(&snapshot, &robot),
@@ -105,6 +122,7 @@ pub(super) async fn list_robots(
         robots: robots.collect(),
         next_cursor: page.next_cursor,
         position,
+        unknown_mode_count,
     }))
 }
 
@@ -125,6 +143,52 @@ pub(super) async fn get_robot(
     }))
 }
 
+/// Answers from the latest poll, so it needs no quorum.
+pub(super) async fn get_report(
+    state: SharedState,
+    Path(id): Path<RobotId>,
+) -> Json<WithMode<RobotReport>> {
+    let snapshot = state.get_snapshot();
+    let member = snapshot.registry.sites.iter().find_map(|site| {
+        let record = snapshot.registry.get_members(site.id).get(&id)?;
+        Some((&site.name, record.status))
+    });
+    // A console that started during the outage has no copy of the registry.
+    let member = member.or_else(|| {
+        let mut sites = snapshot.reports.iter();
+        let (site, _) = sites.find(|(_, status)| status.robots.contains_key(&id))?;
+        Some((site, RobotStatus::Active))
+    });
+    let report = member.and_then(|(site, _)| snapshot.reports.get(site)?.robots.get(&id).copied());
+    Json(WithMode {
+        mode: member.map_or(ReportedMode::Unknown, |(site, status)| {
+            snapshot.get_mode(site, &id, status)
+        }),
+        value: RobotReport { report },
+    })
+}
+
+pub(super) async fn list_still_revoked(
+    state: SharedState,
+    Path(id): Path<String>,
+) -> ApiResult<Vec<RobotView>> {
+    let preview = state.operations.find_preview(&id)?;
+    if preview.still_revoked.is_empty() {
+        return Ok(Json(Vec::new()));
+    }
+    let selector = Selector {
+        ids: Vec::from_iter(
+            preview
+                .still_revoked
+                .iter()
+                .map(|robot| robot.id.to_string()),
+        ),
+        ..Selector::default()
+    };
+    let selection = state.get_read_client().select_robots(&selector).await?;
+    Ok(Json(selection.describe_robots()))
+}
+
 pub(super) async fn list_contacts(
     state: SharedState,
     id: Path<RobotId>,
@@ -138,13 +202,20 @@ pub(super) async fn list_contacts(
         return Err(ApiError::NotFound(format!("robot {}", subject.robot.id)));
     }
     let ids = Vec::from_iter(exposure.contacts.iter().map(|contact| contact.id.clone()));
-    let records = state.client.get_robots(&ids).await?;
-    let statuses = records
-        .into_iter()
-        .map(|record| record.unwrap_or_default().status);
+    let (records, directory) = tokio::try_join!(
+        state.client.get_robots(&ids),
+        state.client.get_site_directory()
+    )?;
+    let (mut statuses, mut sites) = (BTreeMap::new(), BTreeMap::new());
+    for (id, record) in ids.into_iter().zip(records) {
+        let robot = directory.describe_robot(&id, &record.unwrap_or_default());
+        sites.extend(robot.site.map(|site| (robot.id, site)));
+        statuses.insert(id, robot.status);
+    }
     Ok(Json(ContactList {
         exposure,
-        statuses: ids.into_iter().zip(statuses).collect(),
+        statuses,
+        sites,
     }))
 }
 
@@ -212,21 +283,20 @@ fn find_robots_in_mode<'a>(
 
 /// Returns the first `limit` of the sorted `ids` that `selector` matches.
 async fn search_among_robots(
-    state: &ApiState,
+    client: &Client,
     mut selector: Selector,
     ids: &[&RobotId],
     limit: usize,
 ) -> Result<RobotViewPage, ApiError> {
     if ids.is_empty() {
         // A misspelt site or zone is an error, not an empty page.
-        state.client.search_robots(&selector, None, 1).await?;
+        client.search_robots(&selector, None, 1).await?;
     }
     let mut robots = Vec::new();
     for chunk in ids.chunks(PAGE_SIZE_MAX) {
         selector.ids = chunk.iter().map(ToString::to_string).collect();
         robots.extend(
-            state
-                .client
+            client
                 .search_robots(&selector, None, limit + 1)
                 .await?
                 .robots,

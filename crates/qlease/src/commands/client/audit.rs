@@ -45,7 +45,7 @@ pub struct ListArguments {
     /// Only decisions that this operator signed, or that this person made in a shared console
     #[arg(long, value_name = "NAME")]
     operator: Option<String>,
-    /// Print CSV with one row for each entry
+    /// Print CSV with one row for each entry, or with --robot for each of that robot's
     #[arg(long = "csv")]
     is_csv: bool,
 }
@@ -126,7 +126,10 @@ async fn list_decisions(
         .client
         .search_decisions(&filter, first_sequence..=u64::MAX)
         .await?;
-    let mut decisions = search.read_matches(limit).await?;
+    let mut decisions = match arguments.is_csv {
+        true => search.read_matching_entries(limit).await?,
+        false => search.read_matches(limit).await?,
+    };
     decisions.reverse();
     if arguments.is_csv {
         return write_output(|output| write_audit_csv(output, &decisions));

@@ -14,6 +14,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_hours(1);
 const DAY: Duration = Duration::from_hours(24);
 /// The growth is the mean of one week, so that a quiet weekend does not end a warning.
 const SAMPLE_COUNT_MAX: usize = 7 * 24;
+/// A step that takes less than [`SAMPLE_INTERVAL`] falls in at most this many intervals.
+const STEP_INTERVAL_COUNT: usize = 2;
 /// Holds the file system's ID and pairs of Unix seconds and used bytes, followed by their CRC-32.
 const SAMPLE_FILE_NAME: &str = "disk-usage";
 
@@ -110,8 +112,8 @@ impl GrowthEstimator {
         Ok(usage)
     }
 
-    /// Returns the growth in bytes per day. A period below one day counts as a whole one, so that
-    /// an import just after the first start is not extrapolated.
+    /// Returns the growth in bytes per day. It omits the intervals of the largest step, such as an
+    /// import or another program's file, and counts a period below one day as a whole one.
     fn add_measurement(&mut self, now: Duration, used_bytes: u64) -> u64 {
         // Deleted files must not hide the growth that follows.
         self.0
@@ -126,9 +128,15 @@ impl GrowthEstimator {
         if self.0.len() > SAMPLE_COUNT_MAX {
             self.0.pop_front();
         }
-        let (first_time, first_bytes) = self.0[0];
-        ((used_bytes - first_bytes) as f64 / (now - first_time).max(DAY).div_duration_f64(DAY))
-            .round() as u64
+        let later_samples = self.0.iter().skip(1).copied().chain([(now, used_bytes)]);
+        let mut intervals = Vec::from_iter(self.0.iter().zip(later_samples).map(
+            |((start, start_bytes), (end, end_bytes))| (end_bytes - start_bytes, end - *start),
+        ));
+        intervals.sort_unstable();
+        intervals.truncate(intervals.len().saturating_sub(STEP_INTERVAL_COUNT));
+        let bytes: u64 = intervals.iter().map(|(bytes, _)| bytes).sum();
+        let period: Duration = intervals.iter().map(|(_, duration)| duration).sum();
+        (bytes as f64 / period.max(DAY).div_duration_f64(DAY)).round() as u64
     }
 }
 
@@ -145,9 +153,11 @@ mod tests {
             });
             Vec::from_iter(estimates).pop().unwrap()
         };
-        assert_eq!(measure_hours(0..2, |hour| hour * 5000), 5000);
+        assert_eq!(measure_hours(0..2, |hour| hour * 5000), 0);
         assert_eq!(measure_hours(2..200, |hour| 5000 + hour * 10), 240);
         assert_eq!(measure_hours(200..230, |hour| hour * 10), 240);
+        assert_eq!(measure_hours(230..231, |hour| 40_000 + hour * 10), 240);
+        assert_eq!(measure_hours(231..240, |hour| 90_000 + hour * 10), 240);
     }
 
     #[test]
@@ -160,12 +170,14 @@ mod tests {
         };
         assert_eq!(estimate_after_restart(148, 3000), 0);
         let mut estimator = GrowthEstimator::default();
-        estimator.add_measurement(Duration::from_hours(100), 1000);
+        for (hour, used_bytes) in [(76, 0), (100, 1000), (124, 2000)] {
+            estimator.add_measurement(Duration::from_hours(hour), used_bytes);
+        }
         estimator
             .store_samples(path, read_file_system_id(path).unwrap())
             .unwrap();
         assert_eq!(estimate_after_restart(148, 3000), 1000);
-        assert_eq!(estimate_after_restart(99, 3000), 0);
+        assert_eq!(estimate_after_restart(75, 3000), 0);
         let mut bytes = fs::read(path.join(SAMPLE_FILE_NAME)).unwrap();
         bytes[4] ^= 1;
         fs::write(path.join(SAMPLE_FILE_NAME), bytes).unwrap();
