@@ -76,7 +76,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             "",
         ),
         ("GET", "decisions.csv?since=2020-01-31T14:00Z&until=8h", ""),
-        ("GET", "events?after=1", ""),
+        ("GET", "events?after=0", ""),
         ("GET", "operations/0/robots", ""),
         (
             "POST",

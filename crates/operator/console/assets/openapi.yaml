@@ -278,7 +278,7 @@ paths:
       summary: Committed decisions as server-sent events, in order and without gaps
       description: A shared console ends the stream after 30 s, so that its proxy checks the session again.
       parameters:
-        - { name: after, in: query, description: "Start after this event ID instead of now. 0 is the log's start. In a recovered cluster, a bare sequence beyond the backup gets 410", schema: { type: string } }
+        - { name: after, in: query, description: "Start after this event ID instead of now. 0 is the log's start. An ID of another cluster, or without one, gets 410", schema: { type: string } }
         - { name: Last-Event-ID, in: header, description: Overrides after and takes the same values, schema: { type: string } }
       responses:
         "200":

@@ -50,7 +50,9 @@ pub(crate) enum ApiError {
     ReplacedPreview,
     #[error("this preview was signed before the edit, so the edit has no effect")]
     SignedPreview,
-    #[error("{0}; a recovery starts a new log, so follow it with after=0 and no Last-Event-ID")]
+    #[error(
+        "{0}; the ID is not of this cluster's log, so follow it with after=0 and no Last-Event-ID"
+    )]
     UnknownEvent(String),
     #[error("{0} does not exist")]
     NotFound(String),

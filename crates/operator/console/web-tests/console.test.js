@@ -161,7 +161,8 @@ test(
   { timeout: TIMEOUT_MS },
   async () => {
     const [{ sequence }] = (await callApi("/decisions?limit=1")).result;
-    const stream = await sendRequest("/events", { "Last-Event-ID": sequence - 2 });
+    const { cluster_id: clusterId } = (await callApi("/overview")).result.health;
+    const stream = await sendRequest("/events", { "Last-Event-ID": `${sequence - 2}-${clusterId}` });
     const submitPath = await previewOperation(["north-0040"], { action: "revoke" });
     await Promise.all([callApi(submitPath, { reason: "once" }), callApi(submitPath, { reason: "once" })]);
     cluster.runCommand("robot", "revoke", "north-0041", "--reason", "last", "--yes");
@@ -182,10 +183,9 @@ test("the event stream resumes only from an ID of its own log", { timeout: TIMEO
     stream.destroy();
     return [stream.statusCode, line];
   };
-  const [, firstLine] = await resumeStream(1);
-  const [, id, clusterId] = firstLine.match(/^id: ?(1-(\w+))$/);
-  assert.deepEqual(await resumeStream(id), [200, firstLine]);
-  for (const unknownId of [`1-${"0".repeat(clusterId.length)}`, 1e9]) {
+  const [, clusterId] = (await resumeStream(0))[1].match(/^id: ?0-(\w+)$/);
+  assert.deepEqual(await resumeStream(`1-${clusterId}`), [200, `id: 1-${clusterId}`]);
+  for (const unknownId of [`1-${"0".repeat(clusterId.length)}`, 1, 1e9]) {
     const [status, body] = await resumeStream(unknownId);
     assert.deepEqual([status, JSON.parse(body).code], [410, "unknown_event"]);
   }

@@ -13,6 +13,7 @@ use qlease_client::inventory::write_audit_csv;
 use qlease_client::{
     AuditFilter, Client, ClientError, DecisionSearch, DecisionState, DecisionSummary,
 };
+use qlease_core::ClusterId;
 use qlease_registry::DecisionDigest;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -23,8 +24,6 @@ use crate::error::ApiError;
 use crate::operation::OperationState;
 
 const EVENT_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A read of the log's head can briefly lack a decision that an earlier read had.
-const HEAD_READ_COUNT_MAX: usize = 5;
 /// A proxy checks a session only at the start of a request, so a shared console ends each stream.
 const SHARED_STREAM_DURATION: Duration = Duration::from_secs(30);
 /// Bounds the memory of a stream that resumes far behind.
@@ -147,33 +146,10 @@ pub(super) async fn stream_events(
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
     let cluster_id = state.client.get_trust_bundle().cluster;
-    let position = match (headers.get("last-event-id"), &query.after) {
-        (Some(value), _) => Some(parse_event_id("Last-Event-ID", value.as_bytes())?),
-        (None, Some(text)) => Some(parse_event_id("after", text.as_bytes())?),
-        (None, None) => None,
-    };
-    let after = match position {
-        Some((sequence, Some(actual))) if actual == cluster_id.to_string() => sequence,
-        Some((_, Some(actual))) => {
-            return Err(ApiError::UnknownEvent(format!(
-                "the event ID is of cluster {actual:?}, expected cluster {cluster_id}"
-            )));
-        }
-        Some((0, None)) => 0,
-        Some((sequence, None)) => {
-            check_sequence(&state.client, sequence).await?;
-            let restores = state.client.get_lineage().await?.restores;
-            if restores
-                .first()
-                .is_some_and(|restore| sequence > restore.source_head.sequence)
-            {
-                return Err(ApiError::UnknownEvent(format!(
-                    "sequence {sequence} is ambiguous in a recovered cluster, expected an event's whole ID"
-                )));
-            }
-            sequence
-        }
-        None => state.client.get_log_head().await?.sequence,
+    let after = match (headers.get("last-event-id"), &query.after) {
+        (Some(value), _) => parse_event_id("Last-Event-ID", value.as_bytes(), cluster_id)?,
+        (None, Some(text)) => parse_event_id("after", text.as_bytes(), cluster_id)?,
+        (None, None) => state.client.get_log_head().await?.sequence,
     };
     let format_id = move |sequence| format!("{sequence}-{cluster_id}");
     let batches = stream::unfold(
@@ -231,36 +207,16 @@ fn encode_csv(decisions: &[DecisionSummary]) -> Vec<u8> {
     bytes
 }
 
-/// Returns the sequence, and the cluster unless the ID is only a number, as those of release 0.3 are.
-fn parse_event_id<'a>(
-    parameter: &str,
-    value: &'a [u8],
-) -> Result<(u64, Option<&'a str>), ApiError> {
-    let position = str::from_utf8(value)
-        .ok()
-        .and_then(|text| match text.split_once('-') {
-            Some((sequence, cluster)) => Some((sequence.parse().ok()?, Some(cluster))),
-            None => Some((text.parse().ok()?, None)),
-        });
-    position.ok_or_else(|| {
-        ApiError::InvalidRequest(format!(
-            "{parameter} is {:?}, expected the ID of an event or a sequence number",
-            String::from_utf8_lossy(value)
-        ))
-    })
-}
-
-/// Rejects a `sequence` beyond the log's head, which can only be from another cluster.
-async fn check_sequence(client: &Client, sequence: u64) -> Result<(), ApiError> {
-    for _ in 0..HEAD_READ_COUNT_MAX {
-        if sequence <= client.get_log_head().await?.sequence {
-            return Ok(());
-        }
-        tokio::time::sleep(EVENT_POLL_INTERVAL).await;
+/// Returns the sequence of an event of `cluster_id`. The ID `0` is the start of every log.
+fn parse_event_id(parameter: &str, value: &[u8], cluster_id: ClusterId) -> Result<u64, ApiError> {
+    let text = String::from_utf8_lossy(value);
+    let (sequence, cluster) = text.split_once('-').unwrap_or((&text, ""));
+    let message = format!("{parameter} is {text:?}, expected 0 or SEQUENCE-{cluster_id}");
+    match sequence.parse() {
+        Ok(sequence) if text == "0" || cluster == cluster_id.to_string() => Ok(sequence),
+        Ok(_) => Err(ApiError::UnknownEvent(message)),
+        Err(_) => Err(ApiError::InvalidRequest(message)),
     }
-    Err(ApiError::UnknownEvent(format!(
-        "sequence {sequence} is beyond the end of this cluster's audit log"
-    )))
 }
 
 async fn read_decisions_after(
