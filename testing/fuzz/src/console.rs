@@ -81,7 +81,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
         (
             "POST",
             "operations",
-            r#"{"selector":{"ids":["- amr-1, amr-2 and amr-3"]},"change":{"action":"revoke"}}"#,
+            r#"{"selector":{"ids":["- amr-1, amr-2 & amr-3"]},"change":{"action":"revoke"}}"#,
         ),
         ("POST", "operations/0/submit", r#"{"reason":"spill"}"#),
         (
