@@ -3,16 +3,21 @@
 
 use std::str::FromStr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::header::{ORIGIN, SET_COOKIE};
 use axum::http::uri::Authority;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Redirect, Response};
+use futures::StreamExt;
 
 use crate::error::ApiError;
 use crate::sessions::{PERSON_HEADER, SessionTable, read_person};
 use crate::{ConsoleError, LocalAddress};
+
+/// How long the body of a refused request is read.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 const SIGN_IN_PATH: &str = "/oauth2/start";
 
@@ -62,7 +67,7 @@ pub(crate) async fn require_person(
         .get("sec-fetch-site")
         .is_some_and(|site| site != "same-origin" && site != "none");
     if !is_origin_valid || is_cross_origin && request.uri().path() != "/" {
-        return Err(ApiError::ForeignOrigin);
+        return Err(refuse_request(request, ApiError::ForeignOrigin).await);
     }
     let (person, new_cookies) = if headers.contains_key(PERSON_HEADER) {
         (
@@ -81,9 +86,19 @@ pub(crate) async fn require_person(
             let redirect = Redirect::to(SIGN_IN_PATH);
             (axum::http::StatusCode::FOUND, redirect).into_response()
         }
-        None => ApiError::MissingPerson.into_response(),
+        None => refuse_request(request, ApiError::MissingPerson)
+            .await
+            .into_response(),
     };
     let cookie_headers = new_cookies.into_iter().map(|value| (SET_COOKIE, value));
     response.headers_mut().extend(cookie_headers);
     Ok(response)
+}
+
+/// Reads the body first. A proxy that cannot finish sending it reports status 502 instead of `error`.
+async fn refuse_request(request: Request, error: ApiError) -> ApiError {
+    let chunks = request.into_body().into_data_stream();
+    let end = chunks.any(async |chunk| chunk.is_err());
+    tokio::time::timeout(DRAIN_TIMEOUT, end).await.ok();
+    error
 }

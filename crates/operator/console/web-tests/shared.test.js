@@ -123,6 +123,8 @@ test("another site cannot use the session", async (context) => {
   for (const headers of [{}, { Origin: "null" }, { Origin: "https://other.example" }]) {
     assert.equal((await callProxy(path, { reason: "forged" }, headers)).status(), 403);
   }
+  // The proxy is still sending this body when the console has decided.
+  assert.equal((await callProxy(path, { reason: "x".repeat(4_000_000) }, {})).status(), 403);
   // A browser does not even send the session cookie with another site's form.
   const server = createServer((_, response) =>
     response
