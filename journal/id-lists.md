@@ -26,6 +26,7 @@ These needed rules of their own, and none needs a vocabulary.
   applies to the robots under it with exit code 3. That is the price of not holding back a revocation for one typing error.
 - **Stray quotes.** A ditto mark joins two CSV rows, and drops a robot silently. Each physical line of a record is therefore checked for a robot in the ID column.
   The first attempt looked for line breaks in cells, and failed because the CSV reader trims them.
+- **Notes in qlease's own output.** A row whose cells do not fit their columns is text. A note that reads as part of a zone name or a label's value is not noticed.
 - **Superscripts.** Unicode normalization turns `n-1²` into the ID `n-12`.
 - **The wrong column.** `--column ID --block-unknown` would still block database keys, so a column without any robot is refused if another column has one.
 

@@ -14,6 +14,9 @@ const ROBOT_FIELDS: [&str; 8] = [
 /// The same for an entry in the report of a change.
 const ENTRY_FIELDS: [&str; 5] = ["id", "action", "result", "version", "error"];
 
+/// Longest path of a field in bytes. Each cell repeats its path.
+const PATH_SIZE_MAX: usize = 200;
+
 /// The items of a JSON document.
 pub(super) struct JsonArray {
     /// The field that holds the array, which like a title may say anything.
@@ -34,7 +37,9 @@ pub(super) fn read_json(text: &str) -> Option<JsonArray> {
             let is_report = fields.contains_key("applied_count");
             let mut tables = fields.iter_mut().filter_map(|(name, value)| {
                 let items = value.as_array_mut()?;
-                (items.first()?.is_object() && (!is_report || name == "entries"))
+                (items.first()?.is_object()
+                    && name.len() <= PATH_SIZE_MAX
+                    && (!is_report || name == "entries"))
                     .then_some((name, items))
             });
             match (tables.next(), tables.next()) {
@@ -108,12 +113,17 @@ fn is_own_item(item: &Value) -> bool {
 /// Returns the strings and numbers of `item` by their path, such as `site.name`.
 fn flatten_item(item: &Value) -> BTreeMap<String, String> {
     let mut cells = BTreeMap::new();
-    for (name, value) in item.as_object().into_iter().flatten() {
-        if value.is_string() || value.is_number() {
-            cells.insert(name.clone(), format_cell(value));
+    let mut objects = vec![(String::new(), item)];
+    while let Some((prefix, object)) = objects.pop() {
+        for (name, value) in object.as_object().into_iter().flatten() {
+            let path = format!("{prefix}{name}");
+            match value {
+                _ if path.len() > PATH_SIZE_MAX => {}
+                Value::Object(_) => objects.push((path + ".", value)),
+                Value::String(_) | Value::Number(_) => _ = cells.insert(path, format_cell(value)),
+                _ => {}
+            }
         }
-        let nested_cells = flatten_item(value).into_iter();
-        cells.extend(nested_cells.map(|(path, cell)| (format!("{name}.{path}"), cell)));
     }
     cells
 }

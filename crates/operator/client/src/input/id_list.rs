@@ -178,10 +178,25 @@ fn read_robot_list_row(line: &str) -> Option<RowContent> {
         .map(str::trim)
         .filter(|cell| !cell.is_empty());
     let (id, status, version) = (cells.next()?, cells.next()?, cells.next()?);
-    (status.parse::<RobotStatus>().is_ok()
-        && version.parse::<u64>().is_ok()
-        && cells.count() <= ROBOT_LIST_HEADER.len() - 3)
-        .then(|| RowContent::from_cell(id, true))
+    status.parse::<RobotStatus>().ok()?;
+    version.parse::<u64>().ok()?;
+    // Text that fits no column is a note. An empty cell leaves no trace.
+    let is_names = |cell: &str| {
+        let is_permitted =
+            |character: char| character.is_alphanumeric() || " _.:@/-".contains(character);
+        let is_name =
+            |name: &str| name.starts_with(char::is_alphanumeric) && name.chars().all(is_permitted);
+        cell.split(", ").all(is_name)
+    };
+    let is_labels = |cell: &str| cell.split(';').all(|label| label.contains('='));
+    let is_unedited = match Vec::from_iter(cells)[..] {
+        [] | ["-"] => true,
+        [site] => is_names(site),
+        [site, cell] => is_names(site) && (is_names(cell) || is_labels(cell)),
+        [site, zones, labels] => is_names(site) && is_names(zones) && is_labels(labels),
+        _ => false,
+    };
+    is_unedited.then(|| RowContent::from_cell(id, true))
 }
 
 fn read_words(line: &str) -> RowContent {

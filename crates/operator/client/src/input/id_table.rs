@@ -5,7 +5,7 @@ use qlease_core::{Digest, RobotId};
 use qlease_registry::RobotStatus;
 
 use super::id_list::{Column, IdList, Row, RowContent};
-use super::words::{clean_word, is_blank, is_mistyped_id, scan_words};
+use super::words::{clean_word, is_blank, is_mistyped_id, resembles_id, scan_words};
 use crate::inventory::{
     AUDIT_HEADER, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX, normalize_column_name,
     read_records,
@@ -206,6 +206,9 @@ impl Table {
             let mut row = Row::new(number, join_cells(&row), content);
             let mut joined_ids = self.list_joined_ids(row_lines, layout);
             joined_ids.retain(|id| !row.get_words().contains(id));
+            if joined_ids.iter().any(resembles_id) {
+                row.content = RowContent::Text;
+            }
             row.dropped_words = joined_ids;
             list.rows.push(row);
         }
@@ -221,7 +224,7 @@ impl Table {
         });
         // In a row of another width, the cells before the ID may be the wrong ones.
         let may_have_moved = layout.id_index > 0 || header.is_none();
-        if has_unnamed_cell || row.len() != width && may_have_moved {
+        if has_unnamed_cell || layout.has_note(row) || row.len() != width && may_have_moved {
             return RowContent::Text;
         }
         let cell = row.get(layout.id_index).unwrap_or_default();
@@ -247,6 +250,24 @@ impl Table {
 }
 
 impl Layout {
+    /// Returns whether `row` of qlease's own output has a status or labels that qlease does not write.
+    fn has_note(&self, row: &StringRecord) -> bool {
+        let names = match &self.header {
+            Some(header) => Vec::from_iter(header),
+            None => INVENTORY_HEADER.into(),
+        };
+        self.is_own_output
+            && names
+                .into_iter()
+                .zip(row)
+                .any(|(name, cell)| match &normalize_column_name(name)[..] {
+                    _ if cell.is_empty() => false,
+                    "status" => cell.parse::<RobotStatus>().is_err(),
+                    "labels" => !cell.contains('='),
+                    _ => false,
+                })
+    }
+
     /// Returns whether `row` is a retired key of `robot export`, and so names no robot.
     fn is_retired_key_row(&self, row: &StringRecord) -> bool {
         let is_retired = |cell: &str| cell.parse() == Ok(RobotStatus::Retired);

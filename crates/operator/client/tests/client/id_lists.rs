@@ -283,6 +283,14 @@ async fn any_other_text_selects_nothing_and_is_quoted() {
         ("- [x] n-1\n- [ ] n-3", "[ ]"),
         ("+ n-1\n- n-3", "+ n-1"),
         ("n-1 active 3 days ago, n-3", "days"),
+        ("n-3  active  1  north  dock  keep", "keep"),
+        ("n-3  active  1  north  dock <- keep", "keep"),
+        ("n-3  active  1  north  dock  a=b  keep", "keep"),
+        (&format!("n-3,north,dock,{},,keep", "7".repeat(64)), "keep"),
+        (
+            &format!("id,key_hash,labels\nn-3,{},keep", "7".repeat(64)),
+            "keep",
+        ),
         (r#"["n-1", "except", "n-3"]"#, "except"),
         (r#"{"keep": ["n-3"]}"#, "keep"),
         (
@@ -317,6 +325,7 @@ async fn irregular_table_selects_nothing_even_with_its_column() {
         ("Seen by n-3\nid\nn-1", "Seen by"),
         ("fault\tid\nlidar\tn-1\n\"\tn-3\n\"\tn-4", "line 3"),
         ("id,notes\nn-1,\"bent\nn-3,lost", "bent"),
+        ("id,notes\nn-1,\"bent\nN-3,lost", "bent"),
         ("note,id,witness\nhit n-4, n-3,n-1,", "hit n-4"),
         ("id,,\nn-1,n-3,n-4", "n-4"),
         ("id,serial,status\nn-3,SN1,Retired\n,SN2,Retired", "SN2"),
