@@ -7,8 +7,8 @@ from job import Job, Kind, Usage
 CORE_CAPACITY = 1000
 SHARED_GROUP_SIZE = 8
 # A shared job reserves a multiple of its mean load, for its bursts.
-SHARED_LOAD_FACTOR = 2
-SHARED_LOAD_MIN = 0.6
+SHARED_LOAD_FACTOR = 1.5
+SHARED_LOAD_MIN = 0.5
 
 
 @dataclass(frozen=True)

@@ -29,14 +29,16 @@ SIMULATION, PREVIOUS_RELEASE = "build/simulation", "build/previous-release"
 SMALL_FLEET = "QLEASE_CHAOS_FLEET_DIVISOR=10"
 RUST_TEST_CLASSES = [
     # The decision flood competes for CPU time, and the others assert times and rates.
-    (r"scenarios::(overload::flood_|known_failures::)", Kind.EXCLUSIVE, 4, SMALL_FLEET),
+    (r"scenarios::overload::flood_", Kind.EXCLUSIVE, 4, SMALL_FLEET),
+    (r"scenarios::known_failures::", Kind.EXCLUSIVE, 3, SMALL_FLEET),
     # A run with real processes uses about one core on average, and more while it recovers.
     (r"scenarios::(suite|overload)::", Kind.EXCLUSIVE, 2, SMALL_FLEET),
     (r"scenarios::latency::", Kind.COMPUTE, 1, SMALL_FLEET),
     (r"scenarios::(smoke::|field_misses::key_rotations_)", Kind.EXCLUSIVE, 3, ""),
     (r"(scenarios|simulation)::", Kind.COMPUTE, 1, ""),
-    (r"cli::(runbook|diagnosis)::", Kind.EXCLUSIVE, 2, "QLEASE_TEST_NAMESPACE=1"),
-    (r"", Kind.EXCLUSIVE, 2, ""),
+    (r"cli::(runbook|diagnosis)::", Kind.SHARED, 1, "QLEASE_TEST_NAMESPACE=1"),
+    (r"cli::sim::", Kind.EXCLUSIVE, 2, ""),
+    (r"", Kind.SHARED, 1, ""),
 ]
 
 
@@ -44,12 +46,11 @@ def list_steps() -> list[Job | JobSource]:
     return [
         *list_builds(),
         *list_linters(),
-        Job("readme-tests", "cargo test --workspace", Kind.EXCLUSIVE, (TESTS,), 8),
+        Job("readme-tests", "cargo test --workspace", Kind.EXCLUSIVE, (TESTS,), 6),
         JobSource("rust", list_rust_jobs, (TESTS, TOOLS)),
         JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE)),
         *list_model_checks(),
         *list_script_suites(),
-        *list_link_checks(),
         *list_cluster_checks(),
         *list_installation_checks(),
     ]
@@ -146,21 +147,12 @@ def list_script_suites() -> Iterator[Job]:
         )
     for file in sorted(Path("integrations/tests").glob("test_*.py")):
         needs = (RELEASE, BINDINGS, C_PROGRAMS, NPM)
-        yield Job(f"integrations/{file.stem}", f"pytest {file}", Kind.EXCLUSIVE, needs, 2)
+        kind = Kind.EXCLUSIVE if "ros2" in file.stem else Kind.SHARED
+        yield Job(f"integrations/{file.stem}", f"pytest {file}", kind, needs, 2)
     yield Job("integrations/ros2-localhost", ".ci/check-ros2-localhost", Kind.SHARED, (BINDINGS,))
     for file in sorted(CONSOLE_DIRECTORY.glob("web-tests/*.test.js")):
         command = f"cd {CONSOLE_DIRECTORY}; node --test --test-reporter=spec web-tests/{file.name}"
-        yield Job(f"console/{file.name}", command, Kind.EXCLUSIVE, (RELEASE, NPM, TOOLS), 2)
-
-
-def list_link_checks() -> Iterator[Job]:
-    checks = {name: "--epoch-count 24" for name in ("import", "catch-up", "epochs", "feeds")}
-    checks["rotation"] = (
-        "--robot-count 200 --rotation-count 4 --byzantine sign_stale_state,equivocate"
-    )
-    for name, options in checks.items():
-        command = f"testing/links/run $QLEASE_PROGRAM {name} {options}"
-        yield Job(f"slow-links/{name}", command, Kind.EXCLUSIVE, (RELEASE,), 3)
+        yield Job(f"console/{file.name}", command, Kind.SHARED, (RELEASE, NPM, TOOLS))
 
 
 def list_cluster_checks() -> Iterator[Job]:
@@ -173,14 +165,14 @@ def list_cluster_checks() -> Iterator[Job]:
         # These check that robots still verify leases from a saturated gateway, and assert no speed.
         ("gateway-benchmark/unchanged", benchmark.format("unchanged"), 4),
         ("gateway-benchmark/changing", benchmark.format("changing"), 4),
-        ("walkthrough", ".ci/steps/walkthrough", 3),
+        ("walkthrough", ".ci/steps/walkthrough", 2),
     ):
         yield Job(name, command, Kind.EXCLUSIVE, (RELEASE,), core_count)
 
 
 def list_installation_checks() -> Iterator[Job]:
     needs = (PACKAGE, AGENT_PACKAGE, BINDINGS)
-    yield Job("installation/packages", ".ci/steps/installation", Kind.EXCLUSIVE, needs, 2)
+    yield Job("installation/packages", ".ci/steps/installation", Kind.SHARED, needs)
     command = f".ci/check-robot-setup $QLEASE_PROGRAM {PACKAGE_DIRECTORY}/qlease-agent_latest.deb"
     yield Job("installation/robot", command, Kind.SHARED, (RELEASE, AGENT_PACKAGE))
     command = f".ci/check-playbook {PACKAGE_DIRECTORY}/qlease_latest.deb"

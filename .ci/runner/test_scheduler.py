@@ -51,6 +51,6 @@ def test_exclusive_job_shares_no_core() -> None:
     first, second = pool.reserve_cores(shared, USAGE), pool.reserve_cores(exclusive, USAGE)
     assert first and second and not set(first.cores) & set(second.cores)
     assert pool.reserve_cores(exclusive, USAGE) is None
-    assert sum(pool.reserve_cores(shared, USAGE) is not None for _ in range(10)) == 7
+    assert sum(pool.reserve_cores(shared, USAGE) is not None for _ in range(20)) == 9
     pool.release_cores(second)
     assert pool.reserve_cores(exclusive, USAGE) == second

@@ -2,15 +2,15 @@
 
 import argparse
 import asyncio
-import contextlib
 import math
 import shutil
 import signal
 import sys
-import tempfile
 from collections.abc import Awaitable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+from system.harness import Sandbox
 
 from agents import network, phases, upgrade
 from agents.deployment import Deployment
@@ -63,10 +63,10 @@ def create_fleet(deployment: Deployment, arguments: argparse.Namespace) -> list[
     agents = {robot.robot_id: (robot.address, network.GATEWAY_ADDRESSES) for robot in robots}
     flood_host, flood_port = get_address(len(robots))
     proxies = [(flood_host, port) for _, port in network.GATEWAY_ADDRESSES]
-    deployment.enrol_agents(agents | {FLOODER_ID: ((flood_host, flood_port), proxies)})
+    deployment.enrol_fleet(agents | {FLOODER_ID: ((flood_host, flood_port), proxies)})
     if arguments.flood:
         deployment.start_flood(flood_host)
-        deployment.start_agent(FLOODER_ID, deployment.binary)
+        deployment.start_agent(FLOODER_ID)
     return robots
 
 
@@ -81,7 +81,7 @@ async def run_phases(
         print_figures(name, results[name])
 
     contacts = asyncio.create_task(run_contacts(robots, arguments.seed, arguments.begin_contacts))
-    await phases.start_agents(deployment, robots, deployment.binary, BOOT_SPREAD_S / len(robots))
+    await phases.start_agents(deployment, robots, BOOT_SPREAD_S / len(robots))
     await asyncio.sleep(phases.WARM_UP_S)
     await run_phase("steady", asyncio.sleep(phases.STEADY_S))
     if binary := arguments.upgrade_to:
@@ -127,9 +127,8 @@ def iter_failures(
             yield f"{name}: a lease lapsed"
 
 
-def main() -> None:
-    arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+def run_case(sandbox: Sandbox, arguments: argparse.Namespace) -> list[str]:
+    """Return the failures."""
     network.create_hosts()
     match arguments.case:
         case "nat":
@@ -138,18 +137,26 @@ def main() -> None:
             network.isolate_robots()
         case "rate-limit":
             network.limit_channel(arguments.capacity_mbit_s)
-    directory = Path(tempfile.mkdtemp(prefix="qlease-agents-"))
-    with contextlib.closing(Deployment(directory, arguments.binary)) as deployment:
-        deployment.start_servers()
-        robots = create_fleet(deployment, arguments)
-        if arguments.case == "rate-limit":
-            phases.wait_for_new_chains()
-        results = asyncio.run(run_phases(deployment, robots, arguments))
-        failures = [f"{name} exited" for name in deployment.list_exited_processes()]
-    failures += iter_failures(deployment, results, arguments)
+    deployment = Deployment(sandbox, arguments.binary)
+    deployment.start_servers()
+    robots = create_fleet(deployment, arguments)
+    if arguments.case == "rate-limit":
+        phases.wait_for_new_chains()
+    results = asyncio.run(run_phases(deployment, robots, arguments))
+    failures = [f"{name} exited" for name in deployment.list_exited_processes()]
+    for process in sandbox.processes:
+        process.kill_process()
+    return [*failures, *iter_failures(deployment, results, arguments)]
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with Sandbox(should_keep_files=True) as sandbox, sandbox.enter_namespaces():
+        failures = run_case(sandbox, arguments)
     if failures:
-        sys.exit("\n".join([*failures, f"FAILED; the logs are in {directory}"]))
-    shutil.rmtree(directory)
+        sys.exit("\n".join([*failures, f"FAILED; the logs are in {sandbox.directory}"]))
+    shutil.rmtree(sandbox.directory)
 
 
 if __name__ == "__main__":

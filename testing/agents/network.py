@@ -19,10 +19,6 @@ def run_tool(command_line: str, script: str | None = None) -> str:
 
 
 def create_hosts() -> None:
-    """Fail unless the process is in a new namespace, whose loopback device is still down."""
-    if run_tool("ip link show up"):
-        raise SystemExit("a network device is already up; start this with testing/agents/run")
-    run_tool("ip link set lo up")
     run_tool(f"ip address add {ALL_HOSTS} dev lo")
 
 

@@ -81,16 +81,14 @@ async def run_incident(deployment: Deployment, robots: list[Robot]) -> Figures:
     return {"verdict_validity_after_ack_max_ms": 1e3 * max(0, trust_s)}
 
 
-async def start_agents(
-    deployment: Deployment, robots: list[Robot], binary: Path, interval_s: float
-) -> None:
-    """Start or restart the agents of `robots` with `binary`, `interval_s` apart."""
+async def start_agents(deployment: Deployment, robots: list[Robot], interval_s: float) -> None:
+    """Start or restart the agents of `robots`, `interval_s` apart."""
 
     async def start_agent(index: int, robot: Robot) -> None:
         await asyncio.sleep(index * interval_s)
         await robot.disconnect()
-        await asyncio.to_thread(deployment.start_agent, robot.robot_id, binary)
-        await robot.connect(deployment.get_socket_path(robot.robot_id))
+        await asyncio.to_thread(deployment.start_agent, robot.robot_id)
+        await robot.connect(deployment.agents[robot.robot_id].socket_path)
 
     await asyncio.gather(*(start_agent(*entry) for entry in enumerate(robots)))
 
@@ -99,7 +97,7 @@ def emulate_phases(
     deployment: Deployment, robot_count: int, capacity_mbit_s: float, seed: int
 ) -> dict[str, Figures]:
     """Run `steady` and `incident` in the simulator, on a radio with only a capacity limit."""
-    (deployment.directory / "scenario.toml").write_text(f"""\
+    Path("scenario.toml").write_text(f"""\
 seed = {seed}
 duration_s = {STEADY_S + INCIDENT_S}
 sites = [{{ name = "{SITE}", robot_count = {robot_count}, zone_count = 1 }}]
@@ -128,7 +126,7 @@ count = {round(robot_count * REVOKED_SHARE)}
 """)
     wait_for_new_chains()
     deployment.run_qlease("sim run scenario.toml --report report.json")
-    report = json.loads((deployment.directory / "report.json").read_text())
+    report = json.loads(Path("report.json").read_text())
     phases = {}
     for name, window in report["windows"].items():
         overhead_bits = window[FRAME_RATE_KEY] * network.FRAME_OVERHEAD_US * capacity_mbit_s

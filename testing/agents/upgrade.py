@@ -6,9 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
-from audit.recorder.deployment import REPLICAS
-
-from agents.deployment import GATEWAYS, SITE, ZONE, Deployment
+from agents.deployment import SITE, ZONE, Deployment
 from agents.fleet import CHECK_INTERVAL_S, Robot, read_clock_s
 from agents.phases import STEADY_S, Figures, run_incident, start_agents
 
@@ -24,7 +22,7 @@ def plan_phases(
 ) -> list[tuple[str, Phase]]:
     return [
         ("client upgrade", partial(upgrade_client, deployment, binary)),
-        ("replica upgrade", partial(restart_servers, deployment, REPLICAS)),
+        ("replica upgrade", partial(restart_replicas, deployment)),
         ("site upgrade", partial(restart_site, deployment, robots)),
         ("incident", partial(run_incident, deployment, robots)),
         ("upgraded", partial(verify_backups, deployment, "after")),
@@ -34,9 +32,9 @@ def plan_phases(
 async def restart_site(deployment: Deployment, robots: list[Robot]) -> Figures:
     """Restart the gateways and agents together, and measure the time until no robot is degraded."""
     start_s = read_clock_s()
-    for name in GATEWAYS:
-        await asyncio.to_thread(deployment.start_server, name, deployment.binary)
-    await start_agents(deployment, robots, deployment.binary, 0)
+    for gateway in deployment.gateways:
+        await asyncio.to_thread(deployment.restart_server, gateway)
+    await start_agents(deployment, robots, 0)
     degraded_at_s = read_clock_s()
     while (now_s := read_clock_s()) < min(degraded_at_s + STEADY_S, start_s + RECOVERY_TIMEOUT_S):
         if any(robot.is_degraded(now_s, set(robots)) for robot in robots):
@@ -46,27 +44,27 @@ async def restart_site(deployment: Deployment, robots: list[Robot]) -> Figures:
 
 
 async def run_commands(deployment: Deployment, *commands: str) -> list[str]:
-    return [await asyncio.to_thread(deployment.run_qlease, command) for command in commands]
+    return [(await asyncio.to_thread(deployment.run_qlease, text)).stdout for text in commands]
 
 
 async def upgrade_client(deployment: Deployment, binary: Path) -> None:
     enrolment = f"robot enrol {LOAD_ROBOT_ID} --site {SITE} --zone {ZONE} --yes"
     enrolment += f" --key-hash {'1' * 64}"
     await run_commands(deployment, enrolment, "backup create --out old.archive")
-    deployment.binary = binary
+    deployment.program = binary
     await verify_backups(deployment, "before")
 
 
-async def restart_servers(deployment: Deployment, names: list[str]) -> Figures:
-    """Restart `names` in turn while decisions are made, and check that each applied once."""
+async def restart_replicas(deployment: Deployment) -> Figures:
+    """Restart the replicas in turn while decisions are made, and check that each applied once."""
 
     async def read_record_version() -> int:
         [output] = await run_commands(deployment, f"robot list {LOAD_ROBOT_ID} --output json")
         return int(json.loads(output)[0]["version"])
 
     async def restart_each_server() -> None:
-        for name in names:
-            await asyncio.to_thread(deployment.start_server, name, deployment.binary)
+        for replica in deployment.replicas:
+            await asyncio.to_thread(deployment.restart_server, replica)
             await asyncio.sleep(SERVER_RESTART_INTERVAL_S)
 
     first_version, decision_count = await read_record_version(), 0

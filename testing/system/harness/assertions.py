@@ -1,5 +1,6 @@
 """Assertions about conditions that change with time, and about known bugs."""
 
+import math
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -41,6 +42,12 @@ def assert_holds(
     start_time = time.monotonic()
     is_violated = poll_until(lambda: not predicate(), duration_s, interval_s)
     assert not is_violated, f"false after {time.monotonic() - start_time:.2f} s: {description}"
+
+
+def assert_figure(name: str, value: float, minimum: float = 0, maximum: float = math.inf) -> None:
+    """Prints a measured `value`, and asserts that it is within its limits."""
+    print(f"{name}: {value:.2f}")
+    assert minimum <= value <= maximum, name
 
 
 @contextmanager

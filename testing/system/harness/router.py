@@ -9,7 +9,7 @@ from .namespace import NetworkNamespace
 from .process import run_command
 from .sandbox import Sandbox
 
-REPLICA_IP = "10.0.1.2"
+REPLICA_IP, SITE_IP = "10.0.1.2", "10.0.2.2"
 ROUTE_TO_SITE, ROUTE_TO_REPLICAS = "10.0.2.0/24 via 10.0.1.1", "10.0.1.0/24 via 10.0.2.1"
 
 
@@ -20,12 +20,11 @@ class RoutedCluster(Cluster):
     the router, where the senders' kernels cannot see and limit them.
     """
 
-    def __init__(self, sandbox: Sandbox) -> None:
+    def __init__(self, sandbox: Sandbox, route_options: str = "") -> None:
         self.router, replica_host = (NetworkNamespace.create_namespace() for _ in range(2))
-        self.connect_host(replica_host, "to-replicas", 1, ROUTE_TO_SITE)
-        self.connect_host(sandbox.network, "to-site", 2, ROUTE_TO_REPLICAS)
-        with self.router.enter_namespace():
-            run_command("sysctl -w net.ipv4.ip_forward=1")
+        self.connect_host(replica_host, "to-replicas", 1, f"{ROUTE_TO_SITE} {route_options}")
+        self.connect_host(sandbox.network, "to-site", 2, f"{ROUTE_TO_REPLICAS} {route_options}")
+        self.run_on_router("sysctl -w net.ipv4.ip_forward=1")
         with replica_host.enter_namespace():
             super().__init__(sandbox)
         self.start_cluster()
@@ -50,6 +49,21 @@ class RoutedCluster(Cluster):
             update_config(gateway.config_file, replica_addresses=addresses)
         update_config(self.remote.config_file, gateways=self.gateway_addresses)
         return gateways
+
+    def run_on_router(self, command: str, *arguments: object) -> str:
+        with self.router.enter_namespace():
+            return run_command(command, *arguments).stdout
+
+    def add_forward_rule(self, rule: str) -> None:
+        chain = "add chain ip link forward { type filter hook forward priority 0; }"
+        self.run_on_router("nft", f"add table ip link; {chain}; add rule ip link forward {rule}")
+
+    def limit_latency(self, rate_mbit_s: int, queue_ms: int) -> None:
+        """Limits both directions, with a queue that holds `queue_ms` of traffic."""
+        burst_kb = max(min(32, 2 * rate_mbit_s), rate_mbit_s)
+        options = f"rate {rate_mbit_s}mbit burst {burst_kb}kb latency {queue_ms}ms"
+        for device in "to-site", "to-replicas":
+            self.run_on_router(f"tc qdisc replace dev {device} root tbf {options}")
 
     def limit_link(self, rate_kbit_s: int) -> None:
         """Limits both directions, with the queue size of docs/deployment.md."""
