@@ -1,26 +1,18 @@
-"""Applications and configuration files that follow the manual of version 0.2.0."""
+"""Applications that follow the manual of version 0.2.0."""
 
 import time
 
-from harness import Agent, Workspace, wait_until
+from harness import Workspace, wait_until
 
-OBSOLETE_SETTINGS = 'renew_on_hint = false\nuse_spare_airtime = false\npeer_routing = "direct"\n'
 UNUSED_ADDRESS = "127.0.0.1:9"
 # Longer than the lifetime of a key proof and of a nonce.
 OBSERVATION_S = 7
 
 
-def start_configured_agent(workspace: Workspace) -> Agent:
-    robot_id = workspace.enrol_robot()
-    path = workspace.directory / robot_id / "agent.toml"
-    path.write_text(f"{path.read_text().split('[robot]')[0]}[robot]\n{OBSOLETE_SETTINGS}")
-    return workspace.start_agent(robot_id)
-
-
-def test_one_sided_contact_with_an_address_and_obsolete_settings_is_renewed(
+def test_one_sided_contact_with_an_address_is_renewed(
     workspace: Workspace,
 ) -> None:
-    observer, peer = (start_configured_agent(workspace) for _ in range(2))
+    observer, peer = (workspace.start_agent(workspace.enrol_robot()) for _ in range(2))
     observer.client.begin_contact(peer.robot_id, UNUSED_ADDRESS)
     wait_until(lambda: observer.client.check_peer(peer.robot_id, 0))
     verdicts = []
@@ -32,7 +24,7 @@ def test_one_sided_contact_with_an_address_and_obsolete_settings_is_renewed(
 
 
 def test_messages_verify_throughout_a_contact(workspace: Workspace) -> None:
-    sender, receiver = (start_configured_agent(workspace) for _ in range(2))
+    sender, receiver = (workspace.start_agent(workspace.enrol_robot()) for _ in range(2))
     receiver.client.begin_contact(sender.robot_id, UNUSED_ADDRESS)
     wait_until(lambda: receiver.client.check_peer(sender.robot_id, 0))
     sender.client.begin_contact(receiver.robot_id, UNUSED_ADDRESS)

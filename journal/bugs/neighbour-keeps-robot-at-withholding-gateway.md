@@ -1,6 +1,6 @@
 # A compromised neighbour keeps robots at a gateway that withholds
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading. Shown with real robot and gateway cores in virtual time, not with processes.
 - **Symptom:** One robot keeps retransmitting through a gateway that forwards only its items. Each new contact of its neighbours then takes
   110 to 125 ms instead of 10. Existing trust does not lapse.
@@ -15,4 +15,7 @@
   The first result is inconclusive, so that change is worth repeating. Its build also had a defect in session probes, since fixed, that
   failed the same test on its own (0.0101% with seed 1). The change is a `TokenBucket` in `Neighbour` that guards `record_peer_retransmission`.
 
-- **Test:** `retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway`, expected to fail.
+- **Fix:** With [the sync](../sync-exchange.md), a change of gateway takes two misses, and each neighbour's retransmissions count once while
+  the robot keeps its state. A neighbour that pauses for 3 s counts again, but the robot's next sync then finds the fault.
+- **Test:** `retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway`, and
+  `retransmissions_of_two_peers_change_the_primary_gateway_and_those_of_one_do_not`.

@@ -9,18 +9,26 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
 use qlease_config::UdpConfig;
+use qlease_core::DatagramType;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX, GatewayMessage};
 use qlease_gateway::Outbox;
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
 use crate::cores::{CURRENT_THREAD, pin_thread};
-use crate::generator::{REQUEST_ID_RANGE, SESSION_REQUEST_ID_RANGE, Target};
+use crate::generator::{REQUEST_ID_RANGE, Target, locate_request_id};
 
 /// The longest wait for a datagram of the recorded reply.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The fragments, back to back, and the summary.
-type RecordedReply = [Vec<u8>; 2];
+/// A request ID that no other field of a sync or a delivery is likely to equal.
+const RECORDED_REQUEST_ID: u32 = 0x5a17_c3e8;
+
+struct RecordedReply {
+    /// The fragments, back to back, and the delivery, each with the position of the request ID.
+    bursts: [(Vec<u8>, usize); 2],
+    /// The position of the request ID in a sync.
+    request_offset: usize,
+}
 
 /// Records one reply of the gateway `original`, serves it with one thread on each of `cores`, and
 /// calls `measure` with the bare server as its target.
@@ -57,16 +65,28 @@ fn record_reply(target: &Target) -> Result<RecordedReply> {
     let socket = UdpSocket::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
     socket.set_read_timeout(Some(RECORDING_TIMEOUT))?;
     socket.connect(target.address)?;
-    socket.send(&target.encode_request(0, Cookie::default(), 0))?;
+    let encode_request = |cookie| target.encode_request(RECORDED_REQUEST_ID, cookie, 0, None);
+    let locate = |datagram: &[u8]| {
+        locate_request_id(datagram, RECORDED_REQUEST_ID)
+            .ok_or(anyhow!("datagram lacks the request ID"))
+    };
+    socket.send(&encode_request(Cookie::default()))?;
     let (mut fragments, mut buffer) = (Vec::new(), [0; DATAGRAM_SIZE_MAX]);
     loop {
         let size = socket.recv(&mut buffer)?;
-        match GatewayMessage::decode(&buffer[..size])? {
-            GatewayMessage::Cookie(reply) => {
-                socket.send(&target.encode_request(0, reply.cookie, 0))?;
-            }
-            GatewayMessage::Fragment(_) => fragments.extend_from_slice(&buffer[..size]),
-            GatewayMessage::Summary(_) => return Ok([fragments, buffer[..size].to_vec()]),
+        let datagram = &buffer[..size];
+        if DatagramType::read(datagram) == Some(DatagramType::SessionReply) {
+            return Ok(RecordedReply {
+                bursts: [
+                    (fragments, REQUEST_ID_RANGE.start),
+                    (datagram.to_vec(), locate(datagram)?),
+                ],
+                request_offset: locate(&encode_request(Cookie::default()))?,
+            });
+        }
+        match GatewayMessage::decode(datagram)? {
+            GatewayMessage::Cookie(reply) => drop(socket.send(&encode_request(reply.cookie))?),
+            GatewayMessage::Fragment(_) => fragments.extend_from_slice(datagram),
             message => bail!("gateway sent {message:?}, expected a lease"),
         }
     }
@@ -84,17 +104,17 @@ fn serve_reply(
         Outbox::default(),
     );
     while !is_stopped.load(Ordering::Relaxed) {
-        for (source, request) in socket
-            .receive_batch()?
-            .filter(|(_, request)| request.len() >= SESSION_REQUEST_ID_RANGE.end)
-        {
-            for burst in reply {
+        for (source, request) in socket.receive_batch()? {
+            let Some(request_id) = request.get(reply.request_offset..reply.request_offset + 4)
+            else {
+                continue;
+            };
+            for (burst, offset) in &reply.bursts {
                 outbox.write_burst(source, |output| {
                     let start = output.len();
                     output.extend_from_slice(burst);
                     for datagram in output[start..].chunks_mut(DATAGRAM_SIZE_MAX) {
-                        datagram[REQUEST_ID_RANGE]
-                            .copy_from_slice(&request[SESSION_REQUEST_ID_RANGE]);
+                        datagram[*offset..][..4].copy_from_slice(request_id);
                     }
                 });
             }

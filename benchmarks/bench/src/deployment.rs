@@ -12,7 +12,7 @@ use qlease_config::{AttestationConfig, UdpConfig};
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::radio::{AttestationTag, LeaseQuery};
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Digest, RobotId, SignatureSuite, SiteId, WallTime, ZoneId};
+use qlease_core::{Digest, GrantIndex, RobotId, SignatureSuite, SiteId, WallTime, ZoneId};
 use qlease_fixtures::{create_enrol_action, create_site};
 use qlease_registry::{Command, Outcome, RobotChange};
 use qlease_robot::udp::fetch_lease;
@@ -115,9 +115,12 @@ impl Deployment {
         })?;
         let open_sessions = |site| {
             let gateway = cluster.get_gateway_addresses(site)[0];
+            // A new site gives out its grant indexes in the order of enrolment.
             (SAMPLE_ROBOT_COUNT + 1..grant_count)
                 .into_par_iter()
-                .map(|index| RobotSession::open(gateway, create_robot_id(site, index)))
+                .map(|index| {
+                    RobotSession::open(gateway, create_robot_id(site, index), GrantIndex(index))
+                })
                 .collect()
         };
         Ok(Self {
@@ -179,7 +182,6 @@ impl Deployment {
         query.attestations.dedup();
         Ok(Target {
             address: config.gateways[0],
-            site: config.site,
             query,
             sessions: self.sessions[site].clone(),
             is_mixed: self.workload == Workload::Mixed,

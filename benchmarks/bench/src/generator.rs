@@ -15,25 +15,31 @@ use nix::libc::{in_addr, in_pktinfo};
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use qlease_clock::read_wall_time;
 use qlease_config::UdpConfig;
-use qlease_core::radio::{
-    Cookie, DATAGRAM_SIZE_MAX, GatewayMessage, LeaseQuery, Query, Request, Selection,
-};
+use qlease_core::radio::{Cookie, GatewayMessage, LeaseQuery, Selection};
 use qlease_core::session::{
-    RenewalOptions, SessionReply, SessionRequest, decode_unverified_reply, is_session_datagram,
+    DeliveryItem, LeaseRequest, SessionReply, SessionRequest, Sync, SyncKind, TaggedProofSet,
+    decode_unverified_reply,
 };
 use qlease_core::timing::RENEWAL_BUDGET;
-use qlease_core::{Epoch, GrantIndex, SiteId, Timing, WallTime};
+use qlease_core::{DatagramType, Epoch, GrantIndex, Timing, WallTime};
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
-use crate::key_proofs::{BATCH_COUNT, create_batch, iter_due_times};
+use crate::key_proofs::{create_proof_set, iter_delays};
 use crate::measurement::Measurement;
 use crate::session::RobotSession;
 
-/// The position of the request ID in every reply datagram.
+/// The position of the request ID in a fragment.
 pub const REQUEST_ID_RANGE: std::ops::Range<usize> = 2..6;
 
-/// The position of the request ID in a request, after the session header.
-pub const SESSION_REQUEST_ID_RANGE: std::ops::Range<usize> = 33..37;
+/// Finds the position of `request_id` in a sync or a delivery.
+pub fn locate_request_id(datagram: &[u8], request_id: u32) -> Option<usize> {
+    datagram
+        .windows(4)
+        .position(|bytes| bytes == request_id.to_le_bytes())
+}
+
+/// Marks the request ID of a sync between two renewals.
+const INTERMEDIATE_FLAG: u32 = 1 << 31;
 
 /// The neighbours whose grants each renewal names, as in the reference workload.
 const CONTACT_COUNT: u32 = 10;
@@ -51,7 +57,6 @@ const WINDOW_SIZE: usize = 64;
 #[derive(Clone)]
 pub struct Target {
     pub address: SocketAddr,
-    pub site: SiteId,
     /// The query, except for its robot ID.
     pub query: LeaseQuery,
     pub sessions: Arc<[RobotSession]>,
@@ -62,29 +67,43 @@ pub struct Target {
 }
 
 impl Target {
-    pub fn encode_request(&self, request_id: u32, cookie: Cookie, robot_number: usize) -> Vec<u8> {
-        let session = &self.sessions[robot_number];
-        let mut query = LeaseQuery {
-            robot: session.robot_id.clone(),
-            ..self.query.clone()
-        };
-        if self.is_mixed && request_id.is_multiple_of(3) {
-            (query.site_version, query.attestations) = (None, Vec::new());
-        }
-        let request = Request {
+    pub fn encode_request(
+        &self,
+        request_id: u32,
+        cookie: Cookie,
+        robot_number: usize,
+        proofs: Option<TaggedProofSet>,
+    ) -> Vec<u8> {
+        let is_renewal = request_id & INTERMEDIATE_FLAG == 0;
+        let holds_lease = !(is_renewal && self.is_mixed && request_id.is_multiple_of(3));
+        let lease = LeaseRequest {
             request_id,
-            cookie,
-            site: self.site,
             epoch: Epoch(0),
-            query: Query::Lease(query),
-            selection: Selection::All,
-        };
-        let options = RenewalOptions {
+            expiry: self.query.expiry,
+            attestations: if holds_lease {
+                self.query.attestations.clone()
+            } else {
+                Vec::new()
+            },
+            selection: if is_renewal {
+                Selection::All
+            } else {
+                Selection::Nothing
+            },
             contact_grants: (0..CONTACT_COUNT).map(GrantIndex).collect(),
         };
-        let datagram = session.encode_request(cookie, &SessionRequest::Object { request, options });
-        assert_eq!(datagram[SESSION_REQUEST_ID_RANGE], request_id.to_le_bytes());
-        datagram
+        let sync = Sync {
+            kind: SyncKind::Scheduled,
+            site_version: self
+                .query
+                .site_version
+                .filter(|_| holds_lease)
+                .unwrap_or_default(),
+            lease: Some(lease),
+            proofs,
+            ..Sync::default()
+        };
+        self.sessions[robot_number].encode_request(cookie, &SessionRequest::Sync(sync))
     }
 }
 
@@ -92,8 +111,8 @@ impl Target {
 pub enum Pacing {
     /// A request follows each reply, which saturates the server.
     ClosedLoop,
-    /// Each robot renews at the default interval, whatever the server does. With every second renewal
-    /// it also sends the keep-alive that its other gateway would get.
+    /// Each robot renews at the default interval, whatever the server does. It also sends the sync between
+    /// two renewals, and with every fourth renewal the empty one that its other gateway would get.
     OpenLoop,
 }
 
@@ -106,7 +125,7 @@ pub struct Generator {
     /// The indexes of the robots that may have an outstanding request, oldest first.
     outstanding: VecDeque<usize>,
     measurement: Measurement,
-    /// The requests and answers, from their due time to their delivery.
+    /// The key proofs, from a period after their due time to their delivery.
     pub proof_measurement: Measurement,
 }
 
@@ -121,7 +140,7 @@ struct RobotState {
 pub fn run_generators(
     generators: &mut [Generator],
     targets: &[Target],
-    run: impl Fn(&mut Generator, &Target) -> Result<Measurement> + Sync,
+    run: impl Fn(&mut Generator, &Target) -> Result<Measurement> + std::marker::Sync,
 ) -> Result<Measurement> {
     let barrier = Barrier::new(generators.len());
     std::thread::scope(|scope| {
@@ -244,14 +263,16 @@ impl Generator {
                 );
                 self.send_request(target, index, due_time)?;
                 if matches!(pacing, Pacing::OpenLoop) {
-                    if (round + index).is_multiple_of(2) {
-                        let request = SessionRequest::KeepAlive {
-                            needs_confirmation: false,
-                        };
-                        self.send_in_session(target, index, &request)?;
-                    }
-                    if target.has_key_proofs {
-                        self.send_batches(target, index, due_time)?;
+                    let other_index = (index + self.robots.len() / 2) % self.robots.len();
+                    self.send_sync(target, other_index, INTERMEDIATE_FLAG, due_time)?;
+                    if (round + index).is_multiple_of(4) {
+                        let session = &target.sessions[self.first_robot_number + index];
+                        let request = SessionRequest::Sync(Sync::default());
+                        self.send_datagram(
+                            target,
+                            index,
+                            &session.encode_request(self.robots[index].cookie, &request),
+                        )?;
                     }
                 }
                 sent_count += 1;
@@ -263,44 +284,31 @@ impl Generator {
     fn send_request(&mut self, target: &Target, index: usize, due_time: WallTime) -> Result<()> {
         let robot = &mut self.robots[index];
         (robot.due_time, robot.fragment_count) = (Some(due_time), 0);
-        let request =
-            target.encode_request(index as u32, robot.cookie, self.first_robot_number + index);
         self.outstanding.push_back(index);
         self.measurement.due_count += 1;
-        self.send_datagram(target, index, &request)
+        self.send_sync(target, index, 0, due_time)
     }
 
-    /// Sends the batches that are due with the renewal of robot `renewing_index`.
-    fn send_batches(
+    fn send_sync(
         &mut self,
         target: &Target,
-        renewing_index: usize,
+        index: usize,
+        flags: u32,
         due_time: WallTime,
     ) -> Result<()> {
+        let robot_number = self.first_robot_number + index;
         let sessions = &target.sessions[self.first_robot_number..][..self.robots.len()];
-        for batch_index in 0..BATCH_COUNT {
-            let index = (renewing_index
-                + (2 * batch_index + 1) * sessions.len() / (2 * BATCH_COUNT))
-                % sessions.len();
-            let batch = create_batch(sessions, index, batch_index, due_time);
-            self.proof_measurement.due_count += 1;
-            self.send_in_session(target, index, &SessionRequest::Batch(batch))?;
-        }
-        Ok(())
-    }
-
-    fn send_in_session(
-        &self,
-        target: &Target,
-        index: usize,
-        request: &SessionRequest,
-    ) -> Result<()> {
-        let session = &target.sessions[self.first_robot_number + index];
-        self.send_datagram(
-            target,
-            index,
-            &session.encode_request(self.robots[index].cookie, request),
-        )
+        let proofs = target
+            .has_key_proofs
+            .then(|| create_proof_set(sessions, index, due_time));
+        self.proof_measurement.due_count += u64::from(target.has_key_proofs);
+        let datagram = target.encode_request(
+            index as u32 | flags,
+            self.robots[index].cookie,
+            robot_number,
+            proofs,
+        );
+        self.send_datagram(target, index, &datagram)
     }
 
     fn send_datagram(&self, target: &Target, index: usize, datagram: &[u8]) -> Result<()> {
@@ -333,28 +341,38 @@ impl Generator {
         let now = read_wall_time();
         for (_, datagram) in datagrams {
             self.measurement.datagram_count += 1;
-            if is_session_datagram(datagram) {
-                if let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)? {
-                    for due_time in iter_due_times(&delivery) {
-                        self.proof_measurement
-                            .record_latency(now.saturating_duration_since(due_time));
+            let (request_id, message) = match DatagramType::read(datagram) {
+                Some(DatagramType::SessionReply) => {
+                    let SessionReply::Delivery(mut delivery) = decode_unverified_reply(datagram)?
+                    else {
+                        continue;
+                    };
+                    iter_delays(&delivery, now)
+                        .for_each(|delay| self.proof_measurement.record_latency(delay));
+                    match delivery.items.pop() {
+                        Some(DeliveryItem::Summary(summary)) => {
+                            (summary.request_id, Some(GatewayMessage::Summary(summary)))
+                        }
+                        Some(DeliveryItem::Refusal(refusal)) => {
+                            (refusal.request_id, Some(GatewayMessage::Refusal(refusal)))
+                        }
+                        _ => continue,
                     }
                 }
-                continue;
-            }
-            let request_id = datagram
-                .get(REQUEST_ID_RANGE)
-                .and_then(|bytes| bytes.try_into().ok())
-                .map(u32::from_le_bytes);
-            let Some(robot) = request_id.and_then(|index| self.robots.get_mut(index as usize))
-            else {
+                // Decoding a fragment would copy its payload.
+                Some(DatagramType::Fragment) => (
+                    u32::from_le_bytes(datagram[REQUEST_ID_RANGE].try_into()?),
+                    None,
+                ),
+                _ => {
+                    let message = GatewayMessage::decode(datagram)?;
+                    (message.get_request_id(), Some(message))
+                }
+            };
+            let Some(robot) = self.robots.get_mut(request_id as usize) else {
                 continue;
             };
-            // Only a fragment has the maximum size, and decoding it would copy its payload.
-            match (datagram.len() < DATAGRAM_SIZE_MAX)
-                .then(|| GatewayMessage::decode(datagram))
-                .transpose()?
-            {
+            match message {
                 None | Some(GatewayMessage::Fragment(_)) => {
                     robot.fragment_count = robot.fragment_count.saturating_add(1)
                 }

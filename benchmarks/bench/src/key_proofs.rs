@@ -1,60 +1,65 @@
-//! The key proofs of generated robots, at the rates of the reference workload. Their tags are not
-//! computed, because a gateway cannot verify them.
+//! The key proofs of generated robots whose contacts are announced, at the rates of the reference
+//! workload. Their tags are not computed, because a gateway cannot verify them.
+
+use std::time::Duration;
 
 use qlease_core::WallTime;
 use qlease_core::session::{
-    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, KeyProof, ProofKind, ProofStamp,
+    Delivery, DeliveryItem, KeyProof, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp,
+    SYNC_PERIOD_MAX, TaggedProofSet,
 };
 
 use crate::session::RobotSession;
 
-/// The batches of one robot in a renewal interval. Each causes one delivery.
-pub const BATCH_COUNT: usize = 9;
+/// A robot has this many peers on each side: ten neighbours, and as many that approach or have left.
+const PEER_PAIR_COUNT: usize = 10;
 
-/// The refreshes in a batch, beside its one request or answer.
-const REFRESH_COUNT: usize = 4;
-
-/// Creates batch `batch_index` of the robot at `index` in `sessions`. Its nonce is `due_time`.
-pub fn create_batch(
+/// Creates the proofs of the robot at `index` in `sessions`. Their nonce is `due_time`.
+pub fn create_proof_set(
     sessions: &[RobotSession],
     index: usize,
-    batch_index: usize,
     due_time: WallTime,
-) -> Batch {
-    let urgent_kind = [ProofKind::Request, ProofKind::Answer][batch_index % 2];
-    let kinds = [urgent_kind]
-        .into_iter()
-        .chain([ProofKind::Refresh; REFRESH_COUNT]);
-    let items = (batch_index * (1 + REFRESH_COUNT) + 1..)
-        .zip(kinds)
-        .map(|(peer_number, kind)| BatchItem {
-            // The prime makes the peers distant, so that no item finds its mailbox in the CPU cache.
-            peer: sessions[(index + peer_number * 104_729) % sessions.len()]
-                .robot_id
-                .clone(),
-            needs_grant: false,
-            content: BatchContent::Proof(KeyProof {
-                kind,
-                has_contact: true,
-                tag: [0; 12],
-            }),
-        });
-    Batch {
+) -> TaggedProofSet {
+    // One pair of peers is replaced each second. The prime makes the peers distant, so that no proof
+    // finds its inbox in the CPU cache.
+    let first_number = (due_time.0 / 1_000_000) as usize;
+    let offsets = (first_number..first_number + PEER_PAIR_COUNT)
+        .map(|number| number * 104_729 % sessions.len());
+    let peers = offsets.flat_map(|offset| [index + offset, index + sessions.len() - offset]);
+    let proofs = peers.map(|peer| ProofItem {
+        peer: PeerName::Index(sessions[peer % sessions.len()].grant_index),
+        needs_grant: false,
+        proof: KeyProof {
+            kind: ProofKind::Refresh,
+            has_contact: true,
+            echo: None,
+            tag: [0; 8],
+        },
+    });
+    let set = ProofSet {
+        sender: sessions[index].grant_index,
+        sequence: (due_time.0 / 1000) as u32,
+        is_primary: true,
         stamp: ProofStamp {
-            nonce: due_time.0.to_le_bytes(),
+            nonce: (due_time.0 as u32).to_le_bytes(),
             ..ProofStamp::default()
         },
-        items: items.collect(),
-        ..Batch::default()
+        pose: None,
+        proofs: proofs.collect(),
+    };
+    TaggedProofSet {
+        tags: vec![[0; 8]],
+        set,
     }
 }
 
-/// Iterates over the due times of the requests and answers in `delivery`.
-pub fn iter_due_times(delivery: &Delivery) -> impl Iterator<Item = WallTime> {
-    delivery.items.iter().filter_map(|item| match item {
-        DeliveryItem::Proof { stamp, proof, .. } if proof.kind != ProofKind::Refresh => {
-            Some(WallTime(u64::from_le_bytes(stamp.nonce)))
-        }
-        _ => None,
+/// Iterates over the ages of the proofs in `delivery`, less the period for which each may wait.
+pub fn iter_delays(delivery: &Delivery, now: WallTime) -> impl Iterator<Item = Duration> {
+    delivery.items.iter().filter_map(move |item| {
+        let DeliveryItem::Proof(proof) = item else {
+            return None;
+        };
+        let age_us = (now.0 as u32).wrapping_sub(u32::from_le_bytes(proof.stamp.nonce));
+        Some(Duration::from_micros(age_us.into()).saturating_sub(SYNC_PERIOD_MAX))
     })
 }

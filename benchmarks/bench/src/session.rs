@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use qlease_clock::read_wall_time;
-use qlease_core::RobotId;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX};
 use qlease_core::session::{HandshakeReply, Hello, SessionHeader, SessionKey, SessionRequest};
+use qlease_core::{GrantIndex, RobotId};
 
 use crate::deployment::derive_robot_key;
 
@@ -15,13 +15,13 @@ const HELLO_TIMEOUT: Duration = Duration::from_millis(200);
 const HELLO_COUNT_MAX: usize = 50;
 
 pub struct RobotSession {
-    pub robot_id: RobotId,
+    pub grant_index: GrantIndex,
     key: SessionKey,
     destination_hash: u16,
 }
 
 impl RobotSession {
-    pub fn open(gateway: SocketAddr, robot_id: RobotId) -> Result<Self> {
+    pub fn open(gateway: SocketAddr, robot_id: RobotId, grant_index: GrantIndex) -> Result<Self> {
         let robot_key = derive_robot_key(&robot_id);
         let hello = Hello {
             request_id: 0,
@@ -40,7 +40,7 @@ impl RobotSession {
                 {
                     let key = SessionKey::new(&robot_key.decapsulate_secret(&ciphertext));
                     return Ok(Self {
-                        robot_id,
+                        grant_index,
                         key,
                         destination_hash: SessionHeader::hash_destination(gateway.ip()),
                     });

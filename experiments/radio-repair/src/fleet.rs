@@ -225,8 +225,8 @@ impl Fleet {
             (Design::WholeObject | Design::WithoutProbes, Selection::Missing { mask, .. }) => {
                 *mask = FragmentMask::MAX
             }
-            (Design::WithoutProbes, selection @ Selection::Probe) => *selection = Selection::All,
-            (Design::Neighbour, Selection::Probe) if is_lease_ending => {
+            (Design::WithoutProbes, selection @ Selection::Nothing) => *selection = Selection::All,
+            (Design::Neighbour, Selection::Nothing) if is_lease_ending => {
                 let neighbour_index =
                     (index + 1 + request.request_id as usize % (ROBOT_COUNT - 1)) % ROBOT_COUNT;
                 let frame = Frame::ToNeighbour {

@@ -165,6 +165,16 @@ pub(crate) enum GatewayBehaviour {
     WithholdPairs,
     /// Sends no removal notice.
     WithholdNotices,
+    /// Forwards no sync to the other gateways.
+    WithholdForwarding,
+    /// Also forwards earlier and damaged syncs to the other gateways.
+    FalseForwarding,
+    /// Puts a random shift and a random outage into each reply.
+    FalseSchedules,
+    /// Replaces the introductions in each reply by random ones.
+    FalseIntroductions,
+    /// Replaces the poses and the clock echoes of delivered proofs by those of other proofs.
+    FalsePoses,
 }
 
 #[derive(Clone, Debug, Deserialize)]

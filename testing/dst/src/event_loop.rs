@@ -82,6 +82,7 @@ impl EventLoop {
             true_time: self.now,
             messages: Vec::new(),
             feed_datagrams: Vec::new(),
+            client_frames: Vec::new(),
         }
     }
 

@@ -185,6 +185,20 @@ impl Network {
         }
     }
 
+    /// Sends an [`Input::ClientFrame`]. A partition drops it, and it takes the longest delay.
+    pub(crate) fn send_client_frame(
+        &mut self,
+        now: WallTime,
+        sender: Node,
+        receiver: Node,
+        frame: Bytes,
+    ) {
+        if self.is_reachable(sender, receiver) {
+            let time = now + Duration::from_millis(self.conditions.delay_max_ms);
+            self.schedule_delivery(time, receiver, Input::ClientFrame(sender, frame));
+        }
+    }
+
     pub(crate) fn poll_timeout(&self) -> Option<WallTime> {
         self.deliveries
             .first_key_value()

@@ -78,7 +78,10 @@ impl Recording {
     pub fn list_distinct_messages(&self) -> Vec<(usize, Bytes)> {
         let mut messages = BTreeMap::new();
         for (index, (.., input)) in self.inputs.iter().enumerate() {
-            if let Input::Frame(_, message) | Input::Datagram(_, message) = input {
+            if let Input::Frame(_, message)
+            | Input::Datagram(_, message)
+            | Input::ClientFrame(_, message) = input
+            {
                 messages
                     .entry((message.get(1), message.len()))
                     .or_insert((index, message.clone()));
@@ -99,8 +102,12 @@ impl Recording {
         for (input_index, (clocks, true_time, mut input)) in
             inputs.take(index + FOLLOWING_INPUT_COUNT)
         {
-            if let (Input::Frame(_, original) | Input::Datagram(_, original), true) =
-                (&mut input, input_index == index)
+            if let (
+                Input::Frame(_, original)
+                | Input::Datagram(_, original)
+                | Input::ClientFrame(_, original),
+                true,
+            ) = (&mut input, input_index == index)
             {
                 *original = Bytes::copy_from_slice(message);
             }
@@ -110,6 +117,7 @@ impl Recording {
                     true_time,
                     messages: Vec::new(),
                     feed_datagrams: Vec::new(),
+                    client_frames: Vec::new(),
                 },
                 input,
             )?;

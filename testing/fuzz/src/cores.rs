@@ -5,13 +5,13 @@
 
 use std::sync::{LazyLock, OnceLock};
 
-use qlease_core::WallTime;
 use qlease_core::exposure::{Completeness, ContactAcknowledgement, ContactReport, RobotIdHash};
 use qlease_core::radio::Membership;
 use qlease_core::session::{
-    Delivery, DeliveryItem, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
-    decode_unverified_request,
+    Delivery, DeliveryItem, Schedule, SessionKey, SessionReply, SessionRequest, SyncItem, SyncKind,
+    decode_unverified_reply, decode_unverified_request,
 };
+use qlease_core::{GrantIndex, WallTime};
 use qlease_dst::{Node, Recording};
 use qlease_fixtures::TestCluster;
 
@@ -58,6 +58,11 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
         let items = vec![
             DeliveryItem::Grant(membership),
             DeliveryItem::Removed { peer, site_version },
+            DeliveryItem::Schedule(Schedule {
+                shift_ms: -100,
+                outage_ms: 500,
+            }),
+            DeliveryItem::Introductions([0, 1, 2].map(GrantIndex).into()),
             DeliveryItem::ChainValues {
                 site_version,
                 links: Vec::new(),
@@ -73,10 +78,27 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
         .iter()
         .find_map(|(index, _)| Some((*index, create_contact_sample(node, *index)?.into())));
     messages.extend(contact_sample);
+    let pose_samples = messages
+        .iter()
+        .filter_map(|(index, _)| Some((*index, create_pose_sample(node, *index)?.into())));
+    messages.extend(Vec::from_iter(pose_samples));
     messages
         .iter()
         .map(|(index, message)| [&(*index as u16).to_le_bytes(), &message[..]].concat())
         .collect()
+}
+
+/// Adds a pose and a lookup to the sync at `index`, if that has proofs.
+fn create_pose_sample(node: Node, index: usize) -> Option<Vec<u8>> {
+    let (header, SessionRequest::Sync(mut sync)) =
+        decode_unverified_request(get_recording(node).get_datagram(index)?).ok()?
+    else {
+        return None;
+    };
+    sync.proofs.as_mut()?.set.pose = borsh::from_slice(&[1; 23]).ok();
+    sync.kind = SyncKind::Scheduled;
+    sync.items.push(SyncItem::LookUp(GrantIndex(1)));
+    Some(find_session_key(node, index)?.encode_request(header, &SessionRequest::Sync(sync)))
 }
 
 /// Creates a contact report, or its acknowledgement, to replace the session datagram at `index`.

@@ -12,7 +12,7 @@ use qlease_core::exposure::{
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
-use qlease_core::session::{Batch, Delivery, HandshakeReply, Hello};
+use qlease_core::session::{Delivery, HandshakeReply, Hello, Sync, TaggedProofSet};
 use qlease_core::status::{SiteStatusRequest, SiteStatusResponse};
 use qlease_core::{
     ClockReading, EpochChange, Lease, MonotonicTime, TimeCertificate, WallTime, codec,
@@ -41,7 +41,8 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<EpochChange>(input)
         | check_round_trip::<(u8, Hello)>(input)
         | check_round_trip::<HandshakeReply>(input)
-        | check_round_trip::<Batch>(input)
+        | check_round_trip::<Sync>(input)
+        | check_round_trip::<TaggedProofSet>(input)
         | check_round_trip::<Delivery>(input)
 }
 

@@ -11,10 +11,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use qlease_core::session::is_session_datagram;
-use qlease_core::{ClockReading, Digest, MonotonicTime, ZoneId};
+use qlease_core::{ClockReading, DatagramType, Digest, MonotonicTime, ZoneId};
 use qlease_fixtures::create_grant;
-use qlease_robot::{PairKeyRecord, PeerHandle, Proximity, Robot, TrafficClass, Transmit};
+use qlease_robot::{PairKeyRecord, PeerHandle, Proximity, Robot, Transmit};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use site::{Reply, ScriptedSite, create_robot_key, get_gateway_address, get_true_time};
@@ -37,8 +36,8 @@ enum Input {
 #[derive(Default)]
 struct Totals {
     cpu_times: BTreeMap<&'static str, Duration>,
-    peer_bytes: usize,
-    gateway_bytes: usize,
+    session_bytes: usize,
+    download_bytes: usize,
     check_count: usize,
     trusted_count: usize,
 }
@@ -93,17 +92,12 @@ impl Fleet {
         for Transmit {
             destination,
             payload,
-            class,
+            ..
         } in transmits
         {
             let (source, receiver) = (get_robot_address(index), destination.port().into());
             let size = payload.len() + IP_AND_UDP_HEADER_BYTES;
-            match class {
-                TrafficClass::NewContact | TrafficClass::ExpiringProof => {
-                    self.totals.peer_bytes += size
-                }
-                _ => self.totals.gateway_bytes += size,
-            }
+            self.totals.session_bytes += size;
             let now = MonotonicTime::from_millis(self.now_ms);
             let replies = self.site.handle_datagram(now, receiver, source, &payload);
             self.route_replies(replies);
@@ -126,10 +120,10 @@ impl Fleet {
     fn route_replies(&mut self, replies: Vec<Reply>) {
         for (gateway_index, destination, payload) in replies {
             let size = payload.len() + IP_AND_UDP_HEADER_BYTES;
-            if is_session_datagram(&payload) {
-                self.totals.peer_bytes += size;
+            if is_delivery(&payload) {
+                self.totals.session_bytes += size;
             } else {
-                self.totals.gateway_bytes += size;
+                self.totals.download_bytes += size;
             }
             let input = Input::Datagram(get_gateway_address(gateway_index), payload);
             self.schedule_input(LINK_DELAY_MS, destination.port().into(), input);
@@ -163,7 +157,7 @@ impl Fleet {
         for (index, input) in self.inputs.remove(&self.now_ms).unwrap_or_default() {
             match input {
                 Input::Datagram(source, payload) => {
-                    let category = if is_session_datagram(&payload) {
+                    let category = if is_delivery(&payload) {
                         "deliveries"
                     } else {
                         "renewals"
@@ -198,6 +192,10 @@ impl Fleet {
     }
 }
 
+fn is_delivery(datagram: &[u8]) -> bool {
+    DatagramType::read(datagram) == Some(DatagramType::SessionReply)
+}
+
 fn read_clocks(now_ms: u64) -> ClockReading {
     let monotonic = MonotonicTime::from_millis(now_ms);
     ClockReading {
@@ -220,9 +218,9 @@ fn print_totals(totals: &Totals) {
         );
     }
     println!(
-        "in us/s; peers {:.0} B/s, gateway {:.0} B/s; {:.2}% of checks trusted",
-        totals.peer_bytes as f64 / robot_seconds,
-        totals.gateway_bytes as f64 / robot_seconds,
+        "in us/s; syncs and deliveries {:.0} B/s, downloads {:.0} B/s; {:.2}% of checks trusted",
+        totals.session_bytes as f64 / robot_seconds,
+        totals.download_bytes as f64 / robot_seconds,
         100.0 * totals.trusted_count as f64 / totals.check_count as f64,
     );
 }

@@ -35,6 +35,9 @@ pub struct GatewayConfig {
     pub monitoring_address: Option<SocketAddr>,
     /// Without this table, `monitoring_address` answers everybody who reaches it, in plain HTTP.
     pub monitoring_tls: Option<crate::MonitoringTlsConfig>,
+    /// The addresses at which this gateway reaches the site's others, to forward robots' syncs. They may
+    /// include its own. The default is the site's published addresses.
+    pub forwarding_addresses: Option<Vec<HostAddress>>,
     /// How robots' datagrams are received and sent.
     #[serde(default)]
     pub udp: UdpConfig,

@@ -5,12 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::join::JoinRequest;
 use crate::radio::Cookie;
-use crate::{Digest, RobotId};
-
-/// Returns whether the type byte of `datagram` is that of a [`DiscoveryRequest`].
-pub fn is_discovery_request(datagram: &[u8]) -> bool {
-    matches!(datagram.get(1), Some(0x10..0x18))
-}
+use crate::{DatagramType, Digest, RobotId};
 
 /// A datagram from a robot. Without a valid cookie, its only answer is a
 /// [`CookieReply`](crate::radio::CookieReply).
@@ -30,9 +25,9 @@ pub struct DiscoveryRequest {
 #[repr(u8)]
 pub enum DiscoveryQuery {
     /// Asks for the robot's [`LookupResult`].
-    LookUp(RobotId) = 0x10,
+    LookUp(RobotId) = DatagramType::LookUp as u8,
     /// Does `LookUp`, and leaves the request for an operator unless the robot has its grant.
-    Join(JoinRequest) = 0x11,
+    Join(JoinRequest) = DatagramType::Join as u8,
 }
 
 /// A datagram from a gateway.
@@ -50,7 +45,7 @@ pub struct DiscoveryReply {
 #[repr(u8)]
 pub enum DiscoveryAnswer {
     /// Answers `LookUp` and `Join`.
-    Lookup(LookupResult) = 0x50,
+    Lookup(LookupResult) = DatagramType::LookupResult as u8,
 }
 
 /// What a gateway claims to hold.

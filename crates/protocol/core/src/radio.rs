@@ -26,7 +26,10 @@ pub use self::update::{
     decode_lease_object, encode_contact_grants, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
-use crate::{ChainExtension, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce, WallTime};
+use crate::{
+    ChainExtension, DatagramType, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce,
+    WallTime,
+};
 
 /// The largest UDP payload in bytes, which fits the IPv6 minimum MTU.
 pub const DATAGRAM_SIZE_MAX: usize = 1200;
@@ -34,11 +37,13 @@ pub const DATAGRAM_SIZE_MAX: usize = 1200;
 /// access category of Wi-Fi, so that a renewal does not queue behind a map download.
 pub const IP_TRAFFIC_CLASS: u32 = 40 << 2;
 
-/// A datagram from a robot to a gateway. Its second byte, the type, is below 0x20.
+/// A datagram from a robot to a gateway.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum RobotMessage {
     /// Asks for an object.
-    Request(Request),
+    Request(Request) = DatagramType::Request as u8,
 }
 
 impl RobotMessage {
@@ -98,22 +103,20 @@ pub struct LeaseQuery {
     pub attestations: Vec<AttestationTag>,
 }
 
-/// A datagram from a gateway to a robot. Its second byte, the type, is in 0x40..0x60.
+/// A datagram from a gateway to a robot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum GatewayMessage {
     /// A part of the requested object.
-    Fragment(Fragment) = FRAGMENT_TYPE,
+    Fragment(Fragment) = DatagramType::Fragment as u8,
     /// The last datagram of a served request.
-    Summary(Summary) = 0x41,
+    Summary(Summary) = DatagramType::Summary as u8,
     /// The only datagram of a request that was not served.
-    Refusal(Refusal) = 0x42,
+    Refusal(Refusal) = DatagramType::Refusal as u8,
     /// A new cookie for the robot's address.
-    Cookie(CookieReply) = 0x43,
+    Cookie(CookieReply) = DatagramType::Cookie as u8,
 }
-
-const FRAGMENT_TYPE: u8 = 0x40;
 
 impl GatewayMessage {
     /// Decodes a datagram.

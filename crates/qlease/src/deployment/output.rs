@@ -74,6 +74,7 @@ impl Deployment {
                         self.get_monitoring_listen_address(&gateway.host, gateway.port),
                     ),
                     monitoring_tls: self.monitoring_tls.clone(),
+                    forwarding_addresses: None,
                     udp: UdpConfig::default(),
                 };
                 let path = directory.join(&gateway.host.0).join("gateway.toml");

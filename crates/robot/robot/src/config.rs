@@ -9,9 +9,11 @@ use qlease_core::bundle::BundleError;
 use qlease_core::{RobotId, SiteId, TrustBundle};
 use serde::{Deserialize, Serialize};
 
-use crate::peer::{CACHED_PEER_COUNT_MAX, CONTACT_COUNT_MAX};
-
-/// The most gateways of one robot, which polls all of them during an outage.
+/// Simultaneous contacts: 25 times the usual number of neighbours.
+pub const CONTACT_COUNT_MAX: usize = 256;
+/// The default limit of the peer cache, at about 150 bytes a peer: the robot then fits 256 KiB.
+pub const CACHED_PEER_COUNT_MAX: usize = 1024;
+/// The most gateways of one robot.
 pub const GATEWAY_COUNT_MAX: usize = 8;
 /// At the upper limit, clock rate error adds 300 ms to the time bound before it is refreshed.
 const QUORUM_TIME_INTERVAL_RANGE_S: RangeInclusive<u32> = 5..=600;
@@ -39,15 +41,6 @@ pub struct RobotSettings {
     pub conservative_speed_m_s: f64,
     /// The time between two requests for quorum time (R7). Each costs as much as one certificate.
     pub quorum_time_interval_s: u32,
-    /// Has no effect. It is accepted so that existing configuration files load.
-    #[serde(skip_serializing)]
-    pub renew_on_hint: bool,
-    /// Has no effect, like `renew_on_hint`.
-    #[serde(skip_serializing)]
-    pub peer_routing: PeerRouting,
-    /// Has no effect, like `renew_on_hint`.
-    #[serde(skip_serializing)]
-    pub use_spare_airtime: bool,
     /// The most peers whose pair keys and grants are kept, at about 150 bytes each. It exceeds the
     /// limit of 256 contacts. `None` means 1,024, with which a robot fits 256 KiB.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -59,23 +52,9 @@ impl Default for RobotSettings {
         Self {
             conservative_speed_m_s: 0.3,
             quorum_time_interval_s: 300,
-            renew_on_hint: true,
-            peer_routing: PeerRouting::default(),
-            use_spare_airtime: true,
             cached_peer_count_max: None,
         }
     }
-}
-
-/// The accepted values of [`RobotSettings::peer_routing`].
-#[allow(missing_docs, reason = "no variant has an effect")]
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PeerRouting {
-    #[default]
-    Automatic,
-    Direct,
-    Relay,
 }
 
 /// Why a [`RobotConfig`] is refused.

@@ -4,14 +4,28 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::net::SocketAddr;
 
-use qlease_core::{Digest, Epoch, MonotonicTime, RobotId, SiteVersion, TrustBundle, WallTime};
+use qlease_core::{Digest, Epoch, MonotonicTime, SiteVersion, TrustBundle, WallTime};
 use smallvec::SmallVec;
 
-use crate::{ConservativeReason, PeerEvent, TrafficClass};
+use crate::motion::ConservativeReason;
+use crate::verdict::PeerEvent;
 
 /// The most unread datagrams, and the most unread events. A caller that polls after every input
 /// never reaches it.
 const QUEUE_LENGTH_MAX: usize = 4096;
+
+/// Why a robot sends a datagram, from the highest priority to the lowest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TrafficClass {
+    /// A request for a lease, usually in a scheduled sync, or for the time or epoch that it needs.
+    Renewal,
+    /// The upkeep of gateway sessions, which is rare.
+    Control,
+    /// An extra sync, with a request, an answer, a key exchange, or what exceeds a scheduled one.
+    NewContact,
+    /// A report of past contacts, which can wait.
+    Early,
+}
 
 /// A datagram to send.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,22 +57,13 @@ pub enum Event {
     Peer(PeerEvent),
     /// Every gateway reports that the robot has no grant, so its lease and all its verdicts have ended.
     LeaseWithdrawn,
-    /// The answer to [`Robot::request_peer_address`](crate::Robot::request_peer_address).
-    PeerLocated {
-        /// The peer.
-        robot_id: RobotId,
-        /// A placeholder, because peers are reached through the gateways.
-        address: SocketAddr,
-        /// Always 0.
-        gateway_index: usize,
-    },
 }
 
 /// An accepted lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Renewal {
     /// When the renewal was due, or `None` for an additional one: at boot, after a short lease or
-    /// from the chain values of a delivery.
+    /// in a sync between two renewals.
     pub scheduled_at: Option<MonotonicTime>,
     /// The clock reading that came with the last datagram.
     pub verified_at: MonotonicTime,

@@ -10,29 +10,32 @@
 
 extern crate alloc;
 
+mod channel;
 mod config;
 mod error;
 mod event;
+mod link;
+mod mapping;
 mod motion;
 pub mod peer;
+mod policy;
 mod renewal;
 mod reporter;
 mod robot;
-mod session;
 mod traffic;
 mod transfer;
 #[cfg(feature = "udp")]
 pub mod udp;
+mod verdict;
 mod view;
 
-pub use config::{ConfigError, GATEWAY_COUNT_MAX, PeerRouting, RobotConfig, RobotSettings};
+pub use config::{ConfigError, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
-pub use event::{Event, Renewal, Transmit};
+pub use event::{Event, Renewal, TrafficClass, Transmit};
 pub use motion::{ConservativeReason, MotionMode, SurroundingsReason};
 pub use peer::{
     DistrustReason, PairKeyRecord, PeerEvent, PeerEventKind, PeerHandle, Proximity, RobotKey,
     Verdict,
 };
 pub use robot::Robot;
-pub use traffic::TrafficClass;
 pub use view::MembershipError;

@@ -1,5 +1,8 @@
 //! The robot's client of the gateways. It obtains quorum time (R7), follows epoch changes (R11) and
 //! renews the lease (R4), with at most one [`Transfer`] for each of the three.
+//!
+//! Every scheduled sync asks for the lease, so the transfer's retries are those of the sync. Between
+//! two renewals that transfer is optional: it takes chain values, but downloads no certificate.
 
 pub(crate) mod clock;
 mod schedule;
@@ -11,21 +14,25 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::lease::compute_deadline;
-use qlease_core::radio::{GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason};
+use qlease_core::radio::{GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request};
+use qlease_core::session::{REPLY_HOLD_MAX, SYNC_PERIOD_MAX};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Lease, MonotonicTime, TimeCertificate, TimeNonce, TrustBundle, WallTime,
     codec,
 };
 use rand::RngExt;
+use smallvec::SmallVec;
 
 pub(crate) use self::clock::TimeBounds;
 use self::clock::{QuorumClock, UpperBound};
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
+use crate::channel::Channel;
 use crate::event::Outbox;
-use crate::traffic::policy::{BACKUP_DELAY, CROWD_NEIGHBOUR_COUNT};
-use crate::transfer::{ChainLinks, Channel, GatewayMapping, Object, Outcome, Transfer};
+use crate::mapping::GatewayMapping;
+use crate::policy::{BACKUP_DELAY, OUTAGE_SYNC_PERIOD};
+use crate::transfer::{ChainLinks, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
 use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
 
@@ -54,6 +61,12 @@ pub(crate) struct RenewalClient {
     schedule: Schedule,
     pub(crate) clock: QuorumClock,
     verifier: LeaseVerifier,
+    /// The longest sync period of a robot that sends its pose.
+    pub(crate) pose_period: Option<Duration>,
+    /// The time of the first scheduled sync that no gateway has answered yet.
+    pub(crate) pending_sync_at: Option<MonotonicTime>,
+    /// The requests for a lease that the owner must send in syncs, with the indexes of their gateways.
+    pub(crate) lease_requests: SmallVec<[(usize, Request); 1]>,
     /// Whether the last object was an epoch change.
     is_following_epochs: bool,
     /// The recent minimum of monotonic arrival time minus signed time. A lease's excess over it
@@ -71,14 +84,18 @@ impl RenewalClient {
     ) -> Self {
         let timing = &config.trust_bundle.timing;
         let refresh_interval = Duration::from_secs(config.settings.quorum_time_interval_s.into());
+        let interval = timing.get_renewal_interval();
         let mut channel = Channel::new(config, seed);
         Self {
             timeout: now,
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
-            schedule: Schedule::new(now, &mut channel, timing.get_renewal_interval()),
+            schedule: Schedule::new(now, now + channel.sample_delay(interval), interval),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
+            pose_period: None,
+            pending_sync_at: None,
+            lease_requests: SmallVec::new(),
             is_following_epochs: false,
             verifier: LeaseVerifier::new(config, key_hash),
             arrival_offset_min_us: None,
@@ -90,7 +107,7 @@ impl RenewalClient {
     }
 
     pub(crate) fn get_next_renewal_time(&self) -> MonotonicTime {
-        self.schedule.get_next_scheduled_time()
+        self.schedule.get_next_renewal_time()
     }
 
     pub(crate) fn get_trust_bundle(&self) -> &Arc<TrustBundle> {
@@ -129,11 +146,9 @@ impl RenewalClient {
     /// Returns whether every gateway says that the robot has no grant.
     #[cfg(feature = "udp")]
     pub(crate) fn is_grant_denied(&self) -> bool {
-        self.transfers.iter().any(Transfer::is_grant_denied)
-    }
-
-    pub(crate) fn is_renewing(&self) -> bool {
-        self.has_transfer(|query| matches!(query, Query::Lease(_)))
+        let is_denied = |refusal| refusal == Some(RefusalReason::NoGrant);
+        let mut transfers = self.transfers.iter();
+        transfers.any(|transfer| transfer.iter_refusals().all(is_denied))
     }
 
     #[inline]
@@ -146,8 +161,6 @@ impl RenewalClient {
         if now < self.poll_timeout() {
             return;
         }
-        self.schedule
-            .advance_phase(now, outbox, self.failure_reason);
         for transfer in self
             .transfers
             .extract_if(.., |transfer| now >= compute_transfer_deadline(transfer))
@@ -162,59 +175,75 @@ impl RenewalClient {
             self.clock.begin_measurement();
             self.start_transfer(now, Query::Time { nonce });
         }
+        if self.schedule.get_next_sync_time() <= now {
+            self.begin_sync(now, outbox);
+        }
         if self.get_lease_due_time() <= now {
-            self.channel.primary_index = self
-                .channel
-                .traffic
-                .select_renewal_gateway(self.channel.primary_index);
-            self.start_transfer(now, Query::Lease(self.verifier.create_query()));
+            self.ensure_lease_transfer(now).is_optional = false;
         }
         for transfer in &mut self.transfers {
-            transfer.next_scheduled_at = self.schedule.get_next_scheduled_time();
-            transfer.handle_timeout(now, &mut self.channel, outbox);
-            if transfer.is_every_gateway_unreachable() {
-                self.failure_reason = ConservativeReason::GatewayUnreachable;
+            while let Some((gateway, request)) = transfer.poll_request(now, &mut self.channel) {
+                let request = self.channel.send_request(outbox, gateway, request);
+                self.lease_requests
+                    .extend(request.map(|request| (gateway, request)));
             }
+        }
+        if self.channel.traffic.is_silent(now) || self.channel.links.is_empty() {
+            self.failure_reason = ConservativeReason::GatewayUnreachable;
         }
         self.timeout = self.compute_timeout();
     }
 
-    /// Makes a renewal due, unless one is under way or the robot has had too many of these.
+    /// Makes a renewal due, unless the robot has had too many of these.
     pub(crate) fn request_renewal(&mut self, now: MonotonicTime) {
-        if !self.is_renewing() {
-            self.schedule.request_renewal(now, &mut self.channel);
+        self.schedule.request_renewal(now, &mut self.channel);
+        self.timeout = self.compute_timeout();
+    }
+
+    /// Notes a reply from any gateway. Returns whether it ends an outage.
+    pub(crate) fn record_reply(&mut self, now: MonotonicTime) -> bool {
+        let was_in_outage = self.channel.traffic.record_reply();
+        if was_in_outage {
+            for transfer in &mut self.transfers {
+                transfer.resume_retries(now);
+            }
+            self.timeout = self.compute_timeout();
+        }
+        was_in_outage
+    }
+
+    /// Returns whether `message` answers a current request.
+    pub(crate) fn expects_reply(&self, message: &GatewayMessage) -> bool {
+        self.find_request(message).is_some()
+    }
+
+    /// Returns the time of the pending scheduled sync if `message`, from a delivery of `gateway`, answers it.
+    pub(crate) fn acknowledge_sync(
+        &mut self,
+        gateway: usize,
+        message: &GatewayMessage,
+    ) -> Option<MonotonicTime> {
+        let is_expected = self
+            .find_request(message)
+            .is_some_and(|(_, index)| index == gateway);
+        self.pending_sync_at.take_if(|_| is_expected)
+    }
+
+    /// Returns whether some gateway has sent a part of the lease that the robot is downloading.
+    pub(crate) fn has_fragments(&self) -> bool {
+        let mut transfers = self.transfers.iter();
+        transfers.any(|transfer| is_lease_transfer(transfer) && transfer.has_fragments())
+    }
+
+    /// Applies the shift of a gateway's [`Schedule`](qlease_core::session::Schedule). Only poses need one.
+    pub(crate) fn shift_syncs(&mut self, now: MonotonicTime, shift_ms: i16) {
+        if self.pose_period.is_some() {
+            self.schedule.shift_syncs(now, shift_ms);
             self.timeout = self.compute_timeout();
         }
     }
 
-    /// Handles a delivery from `gateway_index`. It shows that any roaming gap has ended, and that the
-    /// robot is among others, where the next one may come.
-    pub(crate) fn handle_delivery(
-        &mut self,
-        now: MonotonicTime,
-        gateway_index: usize,
-        near_count: usize,
-    ) {
-        for transfer in &mut self.transfers {
-            transfer.end_backoff(&self.channel, gateway_index);
-        }
-        let traffic = &mut self.channel.traffic;
-        traffic.record_delivery();
-        let has_spare_airtime = near_count <= CROWD_NEIGHBOUR_COUNT && !traffic.is_congested();
-        self.schedule.keep_gap_margin(now, has_spare_airtime);
-        self.timeout = self.compute_timeout();
-    }
-
-    /// Returns the bitmap of the replicas whose chain values a batch asks for.
-    pub(crate) fn request_chain_values(&self, now: MonotonicTime) -> u16 {
-        if self.schedule.needs_chain_values(now) {
-            self.verifier.get_signers()
-        } else {
-            0
-        }
-    }
-
-    /// Applies the chain values of a delivery, if they extend the lease.
+    /// Applies the chain values of a push, if they extend the lease.
     pub(crate) fn extend_lease(
         &mut self,
         now: ClockReading,
@@ -222,14 +251,14 @@ impl RenewalClient {
         gateway_index: usize,
         links: ChainLinks,
     ) -> Option<LeaseChange> {
-        if self.is_renewing() || !self.schedule.needs_chain_values(now.monotonic) {
-            return None;
-        }
         let object = Object {
             bytes: Vec::new(),
             links,
         };
         let change = self.accept_lease(now, outbox, gateway_index, object).ok()?;
+        // Its query describes the previous lease.
+        self.transfers
+            .retain(|transfer| !is_lease_transfer(transfer));
         self.timeout = self.compute_timeout();
         Some(change)
     }
@@ -244,11 +273,21 @@ impl RenewalClient {
         let Some((transfer_index, gateway_index)) = self.find_request(&message) else {
             return Ok(None);
         };
+        self.record_reply(now.monotonic);
         let transfer = &mut self.transfers[transfer_index];
         let mut result = Ok(None);
         match transfer.handle_reply(now.monotonic, &mut self.channel, gateway_index, message) {
             None => {}
-            Some(Outcome::Refused(reason)) => self.handle_refusal(now.monotonic, reason),
+            Some(Outcome::Skipped) => {
+                let transfer = self.transfers.swap_remove(transfer_index);
+                transfer.record_result(now.monotonic, &mut self.channel, gateway_index);
+            }
+            Some(Outcome::Refused(reason)) => {
+                if transfer.is_optional {
+                    self.transfers.swap_remove(transfer_index);
+                }
+                self.handle_refusal(now.monotonic, reason);
+            }
             Some(Outcome::Complete(object)) => {
                 let mut transfer = self.transfers.swap_remove(transfer_index);
                 result = self.handle_object(now, outbox, &transfer, gateway_index, object);
@@ -259,12 +298,53 @@ impl RenewalClient {
                     };
                     transfer.reject_object(now.monotonic, &mut self.channel, gateway_index);
                     self.transfers.push(transfer);
+                } else if is_lease_transfer(&transfer) {
+                    transfer.record_result(now.monotonic, &mut self.channel, gateway_index);
                 }
             }
         }
         self.timeout = self.compute_timeout();
-        self.handle_timeout(now.monotonic, outbox);
         result
+    }
+
+    /// Makes a request of every transfer due, and one for the lease if the robot has quorum time (R7).
+    fn begin_sync(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
+        let traffic = &mut self.channel.traffic;
+        traffic.decay_misses();
+        let margin = traffic.get_outage_margin();
+        let period_max = self.pose_period.unwrap_or(if margin.is_zero() {
+            SYNC_PERIOD_MAX
+        } else {
+            OUTAGE_SYNC_PERIOD
+        });
+        self.schedule
+            .begin_sync(now, period_max, margin, outbox, self.failure_reason);
+        if self.pending_sync_at.is_none() || !self.transfers.iter().any(is_lease_transfer) {
+            self.pending_sync_at = Some(now);
+        }
+        if self.clock.has_bound() {
+            let hold_duration = self.pose_period.map_or(Duration::ZERO, |_| REPLY_HOLD_MAX);
+            self.ensure_lease_transfer(now).hold_duration = hold_duration;
+        }
+        let is_silent = self.channel.traffic.is_silent(now);
+        let transfers = self.transfers.iter_mut();
+        for transfer in transfers.filter(|transfer| is_silent || is_lease_transfer(transfer)) {
+            transfer.force_request(now, &self.channel);
+        }
+    }
+
+    /// Returns the transfer of the lease, which is optional if it is new.
+    fn ensure_lease_transfer(&mut self, now: MonotonicTime) -> &mut Transfer {
+        let index = self
+            .transfers
+            .iter()
+            .position(is_lease_transfer)
+            .unwrap_or_else(|| {
+                let query = Query::Lease(self.verifier.create_query());
+                self.start_transfer(now, query).is_optional = true;
+                self.transfers.len() - 1
+            });
+        &mut self.transfers[index]
     }
 
     /// Finds the indexes of the transfer and the gateway whose request `message` answers.
@@ -314,7 +394,10 @@ impl RenewalClient {
             Query::Document(_) => unreachable!("the agent downloads documents"),
             Query::Lease(_) => {
                 let change = self.accept_lease(now, outbox, gateway_index, object)?;
-                self.select_primary(now.monotonic, transfer, gateway_index, change.issue_time);
+                // A stale lease counts against P5 however soon it arrives.
+                if self.measure_staleness(now.monotonic, change.issue_time) > BACKUP_DELAY {
+                    self.channel.traffic.record_fault(gateway_index);
+                }
                 return Ok(Some(change));
             }
             Query::Time { nonce } => {
@@ -336,28 +419,11 @@ impl RenewalClient {
                 self.transfers.clear();
                 // After two changes in a row more probably follow, so the robot awaits no refusal.
                 if core::mem::replace(&mut self.is_following_epochs, true) {
-                    self.channel.primary_index = gateway_index;
                     self.start_transfer(now.monotonic, Query::EpochChange);
                 }
             }
         }
-        self.channel.primary_index = gateway_index;
         Ok(None)
-    }
-
-    /// A gateway that is slow or serves stale leases is not asked first next time.
-    fn select_primary(
-        &mut self,
-        now: MonotonicTime,
-        transfer: &Transfer,
-        gateway_index: usize,
-        issue_time: WallTime,
-    ) {
-        let duration = now.saturating_duration_since(transfer.get_start_time());
-        let is_slow = gateway_index == self.channel.primary_index && duration > BACKUP_DELAY;
-        let is_stale = self.measure_staleness(now, issue_time) > BACKUP_DELAY;
-        self.channel.primary_index =
-            (gateway_index + usize::from(is_slow || is_stale)) % self.channel.links.len();
     }
 
     fn accept_lease(
@@ -420,9 +486,11 @@ impl RenewalClient {
         Duration::from_micros(u64::try_from(offset_us - offset_min_us).unwrap_or(u64::MAX))
     }
 
-    fn start_transfer(&mut self, now: MonotonicTime, query: Query) {
+    fn start_transfer(&mut self, now: MonotonicTime, query: Query) -> &mut Transfer {
+        let index = self.transfers.len();
         self.transfers
             .push(Transfer::new(now, &self.channel, query));
+        &mut self.transfers[index]
     }
 
     fn has_transfer(&self, is_match: impl Fn(&Query) -> bool) -> bool {
@@ -447,10 +515,12 @@ impl RenewalClient {
 
     /// R7: quorum time comes before the first lease.
     fn get_lease_due_time(&self) -> MonotonicTime {
-        if !self.clock.has_bound() || self.is_renewing() {
+        let is_required =
+            |transfer: &Transfer| is_lease_transfer(transfer) && !transfer.is_optional;
+        if !self.clock.has_bound() || self.transfers.iter().any(is_required) {
             return MonotonicTime::MAX;
         }
-        self.schedule.get_due_time()
+        self.schedule.get_lease_due_time()
     }
 
     fn compute_timeout(&self) -> MonotonicTime {
@@ -462,8 +532,12 @@ impl RenewalClient {
         let due_times = [self.get_time_due_time(), self.get_lease_due_time()];
         transfer_timeouts
             .chain(due_times)
-            .fold(self.schedule.get_next_scheduled_time(), Ord::min)
+            .fold(self.schedule.get_next_sync_time(), Ord::min)
     }
+}
+
+fn is_lease_transfer(transfer: &Transfer) -> bool {
+    matches!(transfer.get_query(), Query::Lease(_))
 }
 
 /// Computes when `transfer` is dropped unfinished.

@@ -2,26 +2,27 @@
 
 mod contact_log;
 mod documents;
-mod gateway_session;
+mod peers;
+mod sessions;
+mod sync;
 
 use alloc::sync::Arc;
 use core::net::SocketAddr;
 
 use qlease_core::radio::GatewayMessage;
-use qlease_core::session::{
-    CONTACT_GRANT_COUNT_MAX, HandshakeReply, is_handshake_datagram, is_session_datagram,
-};
+use qlease_core::session::HandshakeReply;
 use qlease_core::{
-    ClockReading, Digest, Grant, Lease, MonotonicTime, SiteId, SiteVersion, TrustBundle,
+    ClockReading, DatagramType, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion,
+    TrustBundle,
 };
 
 use self::contact_log::ContactLog;
+use self::sync::SyncState;
 use crate::config::check_gateway_limit;
 use crate::event::Outbox;
 use crate::peer::{PeerContext, PeerSet};
 use crate::renewal::{LeaseChange, RenewalClient};
 use crate::reporter::StatusReporter;
-use crate::session::SessionClient;
 use crate::view::SiteView;
 use crate::{
     ConfigError, ConservativeReason, DatagramError, Event, MotionMode, RobotConfig, RobotKey,
@@ -45,7 +46,9 @@ pub struct Robot {
     pub(crate) contact_log: ContactLog,
     pub(crate) renewal: RenewalClient,
     reporter: StatusReporter,
-    sessions: SessionClient,
+    sync: SyncState,
+    robot_id: RobotId,
+    key: RobotKey,
     settings: RobotSettings,
 }
 
@@ -76,7 +79,7 @@ impl Robot {
         config.validate_with_pending_gateways()?;
         let renewal_seed = Digest::compute("qlease/renewal-seed", &seed).0;
         let peer_seed = Digest::compute("qlease/peer-seed", &seed).0;
-        let mut renewal = RenewalClient::new(
+        let renewal = RenewalClient::new(
             &config,
             Some(key.get_key_hash()),
             renewal_seed,
@@ -86,10 +89,12 @@ impl Robot {
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
             contact_log: ContactLog::new(now.monotonic, &config.robot_id, &seed),
-            reporter: StatusReporter::new(now.monotonic, &mut renewal.channel),
-            sessions: SessionClient::new(now.monotonic, config.robot_id.clone(), key.clone()),
+            reporter: StatusReporter::new(now.monotonic),
+            sync: SyncState::default(),
             renewal,
-            peers: PeerSet::new(&config, key, peer_seed),
+            peers: PeerSet::new(now.monotonic, &config, key.clone(), peer_seed),
+            robot_id: config.robot_id,
+            key,
             settings: config.settings,
         })
     }
@@ -103,7 +108,6 @@ impl Robot {
     ) -> Result<(), ConfigError> {
         check_gateway_limit(addresses)?;
         if let Some(mapping) = self.renewal.set_gateways(now, addresses) {
-            self.sessions.update_timeout(&self.renewal.channel);
             self.peers.remap_gateways(&mapping);
             self.update_open_gateways();
         }
@@ -146,7 +150,7 @@ impl Robot {
         reason: Option<SurroundingsReason>,
     ) {
         if core::mem::replace(&mut self.reporter.surroundings_reason, reason) != reason {
-            self.report_status(now);
+            self.update_reported_mode(now);
         }
     }
 
@@ -176,6 +180,7 @@ impl Robot {
     /// that a false time source cannot invalidate the bounds on true time (R7). The deadlines of the
     /// lease and the key proofs advance by the time that the clock has lost (R4, R9).
     pub fn handle_clock_slew(&mut self, offset_us: i64) {
+        self.peers.pose_clock.handle_slew(offset_us);
         let loss = self.renewal.record_slew_offset(offset_us);
         if !loss.is_zero() {
             self.view
@@ -191,48 +196,18 @@ impl Robot {
         source: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DatagramError> {
-        if is_session_datagram(datagram) {
-            return self.handle_session_datagram(now, source, datagram);
-        }
-        let channel = &mut self.renewal.channel;
-        if is_handshake_datagram(datagram) {
-            let reply = HandshakeReply::decode(datagram)?;
-            self.sessions
-                .handle_reply(now.monotonic, channel, source, &reply);
-            self.update_open_gateways();
-            return Ok(());
-        }
-        let message = GatewayMessage::decode(datagram)?;
-        if let GatewayMessage::Cookie(reply) = &message {
-            self.sessions
-                .handle_cookie(now.monotonic, channel, source, reply);
-            self.update_open_gateways();
-        }
-        if let Some(change) = self.renewal.handle_reply(now, &mut self.outbox, message)? {
-            self.apply_lease_change(now.monotonic, change);
-            self.update_open_gateways();
-        }
-        Ok(())
+        let result = self.dispatch_datagram(now, source, datagram);
+        self.update_open_gateways();
+        self.send_due_syncs(now.monotonic);
+        result
     }
 
     /// Does the work that is due at `now`. An early call does nothing.
     pub fn handle_timeout(&mut self, now: ClockReading) {
-        let has_closed_session = self.sessions.handle_timeout(
-            now.monotonic,
-            &mut self.renewal.channel,
-            &mut self.outbox,
-        );
-        if has_closed_session {
-            self.update_open_gateways();
-        }
-        if self.renewal.poll_timeout() <= now.monotonic {
-            self.peers.discard_expired(now.monotonic);
-            self.update_renewal_options();
-        }
-        self.renewal.handle_timeout(now.monotonic, &mut self.outbox);
-        self.send_batches(now.monotonic);
-        self.report_status(now.monotonic);
-        self.report_contacts(now.monotonic);
+        let now = now.monotonic;
+        self.send_due_syncs(now);
+        self.update_reported_mode(now);
+        self.report_contacts(now);
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -240,7 +215,7 @@ impl Robot {
         self.renewal
             .poll_timeout()
             .min(self.peers.poll_timeout())
-            .min(self.sessions.poll_timeout())
+            .min(self.renewal.channel.poll_session_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }
 
@@ -260,7 +235,7 @@ impl Robot {
         self.outbox.pop_event()
     }
 
-    /// Returns when the next scheduled renewal is due. Later ones follow one renewal interval apart.
+    /// Returns when the next scheduled renewal is due. Later ones follow at most one renewal interval apart.
     pub fn get_next_renewal_time(&self) -> MonotonicTime {
         self.renewal.get_next_renewal_time()
     }
@@ -303,17 +278,34 @@ impl Robot {
         self.renewal.export_lease()
     }
 
-    /// Names the contacts' grants, whose replacements come with the next certificate.
-    fn update_renewal_options(&mut self) {
-        if !self.renewal.is_renewing() {
-            let indexes = &mut self.renewal.channel.renewal_options.contact_grants;
-            indexes.clear();
-            indexes.extend(
-                self.peers
-                    .iter_contact_grants()
-                    .take(CONTACT_GRANT_COUNT_MAX),
-            );
+    fn dispatch_datagram(
+        &mut self,
+        now: ClockReading,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        match DatagramType::read(datagram) {
+            Some(DatagramType::SessionReply) => {
+                self.handle_session_datagram(now, source, datagram)?
+            }
+            Some(DatagramType::Welcome | DatagramType::UnknownSession) => {
+                self.handle_handshake_reply(
+                    now.monotonic,
+                    source,
+                    &HandshakeReply::decode(datagram)?,
+                );
+            }
+            _ => {
+                let message = GatewayMessage::decode(datagram)?;
+                if let GatewayMessage::Cookie(reply) = &message {
+                    self.handle_cookie(now.monotonic, source, reply);
+                } else if self.renewal.expects_reply(&message) {
+                    self.record_gateway_reply(now.monotonic);
+                }
+                self.handle_object_reply(now, message)?;
+            }
         }
+        Ok(())
     }
 
     pub(crate) fn apply_lease_change(&mut self, now: MonotonicTime, change: LeaseChange) {
@@ -332,12 +324,12 @@ impl Robot {
         if !self.peers.is_lease_withdrawn() {
             self.view.set_valid_until(change.valid_until);
         }
-        self.report_status(now);
+        self.update_reported_mode(now);
     }
 
-    fn report_status(&mut self, now: MonotonicTime) {
-        self.reporter
-            .report_status(now, &self.view, &mut self.renewal, &mut self.outbox);
+    fn update_reported_mode(&mut self, now: MonotonicTime) {
+        let reason = self.renewal.get_failure_reason();
+        self.reporter.update_mode(now, &self.view, reason);
     }
 
     fn report_contacts(&mut self, now: MonotonicTime) {

@@ -1,12 +1,9 @@
-//! Traffic control: when a robot sends, and through which gateway.
+//! Traffic control: when a robot sends, and to which gateway.
 //!
-//! [`TrafficControl`] owns an [estimate](estimator) of each gateway, and derives every timer from it
-//! and from the constants in [`policy`]. The rest of the robot reports observations and reads the
-//! results. `docs/protocol/airtime.md` explains the policy.
-
-mod choice;
-mod estimator;
-pub(crate) mod policy;
+//! The rest of the robot reports round trips, answers and *misses*: what one gateway failed to deliver
+//! in time, and another then did. Every timer follows from the round trips and the constants in
+//! [`policy`](crate::policy). Any gateway serves any robot, so each robot starts at a random one, and
+//! leaves it once another has had clearly fewer misses. `docs/protocol/airtime.md` explains the policy.
 
 use core::time::Duration;
 
@@ -14,118 +11,268 @@ use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
 use smallvec::SmallVec;
 
-use self::estimator::GatewayEstimate;
-use self::policy::{
-    BATCH_SPACING, CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, IDLE_REORDERING_DELAY_MAX,
-    IDLE_ROUND_TRIP_MAX, QUEUE_SHARE_GAIN, REFRESH_AGE, RENEWAL_TIMEOUT, REORDER_TIMEOUT,
-    REORDERING_SMOOTHING, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, SESSION_PROBE_TIMEOUT,
+use crate::mapping::GatewayMapping;
+use crate::policy::{
+    CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX,
+    LOSSY_MISS_COUNT, LOSSY_RETRY_INTERVAL, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER,
+    MISS_DECAY_PER_PERIOD, OUTAGE_DURATION, OUTAGE_REPLY_TIMEOUT_MAX, OUTAGE_REQUEST_COUNT,
+    QUEUE_SHARE_GAIN, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING,
+    SESSION_CHECK_TIMEOUT, SILENCE_DURATION, SILENCE_REQUEST_COUNT, SUSPECTED_MISS_COUNT,
+    SYNC_SPACING,
 };
-use crate::transfer::GatewayMapping;
-
-/// Why a robot sends a datagram, from the highest priority to the lowest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum TrafficClass {
-    /// A renewal, or the quorum time or epoch change that it needs.
-    Renewal,
-    /// Gateway sessions and status reports, which are rare.
-    Control,
-    /// A batch with a request, an answer or a key exchange.
-    NewContact,
-    /// A batch that only refreshes key proofs.
-    ExpiringProof,
-    /// A report of past contacts, which can wait.
-    Early,
-}
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct GatewayEstimate {
+    round_trip: Option<Duration>,
+    /// Follows the lowest recent samples. A queue raises it, and jitter does not.
+    base_round_trip: Option<Duration>,
+    /// Decays with each answer and each sync period.
+    miss_count: f32,
+}
 
 #[derive(Debug)]
 pub(crate) struct TrafficControl {
     /// By gateway index.
     estimates: SmallVec<[GatewayEstimate; 2]>,
-    /// The indexes of the gateways that forward the robot's items, preferred first.
+    /// The indexes of the gateways that forward the robot's proofs, in ascending order.
     open_gateways: GatewayIndexes,
-    suspected_gateway: Option<usize>,
+    /// The primary gateway, unless only others are open.
+    preferred_gateway: usize,
     exchanges: TokenBucket,
-    first_answer_at: Option<MonotonicTime>,
-    /// The share of recent deliveries that arrived behind a queue.
+    /// The share of the primary gateway's recent round trips that had a queue.
     queue_share: f32,
-    /// The smoothed time by which a summary has overtaken a fragment of its reply.
-    reordering_delay: Duration,
+    /// Whether the primary gateway reports that the site's robots have long outages.
+    pub(crate) has_outages: bool,
+    /// When the oldest request since the latest reply of any gateway left.
+    unanswered_since: Option<MonotonicTime>,
+    unanswered_count: u32,
 }
 
 impl TrafficControl {
-    pub(crate) fn new(gateway_count: usize) -> Self {
+    pub(crate) fn new(gateway_count: usize, preferred_gateway: usize) -> Self {
         Self {
             estimates: smallvec::smallvec![GatewayEstimate::default(); gateway_count],
             open_gateways: GatewayIndexes::new(),
-            suspected_gateway: None,
+            preferred_gateway,
             exchanges: TokenBucket::default(),
-            first_answer_at: None,
             queue_share: 0.0,
-            reordering_delay: Duration::ZERO,
+            has_outages: false,
+            unanswered_since: None,
+            unanswered_count: 0,
         }
     }
 
-    /// Returns the least time between two batches to `gateway`, and between two of its deliveries.
-    pub(crate) fn compute_batch_spacing(&self, gateway: usize) -> Duration {
-        BATCH_SPACING.compute_duration(self.get_round_trip(gateway), 0)
+    /// Keeps the estimates of retained gateways. [`Self::set_open_gateways`] must follow.
+    pub(crate) fn remap_gateways(&mut self, mapping: &GatewayMapping, random_gateway: usize) {
+        mapping.remap_items(&mut self.estimates, |_| GatewayEstimate::default());
+        self.preferred_gateway = mapping
+            .find_index(self.preferred_gateway)
+            .unwrap_or(random_gateway);
+        self.open_gateways.clear();
+        (self.unanswered_since, self.unanswered_count) = (None, 0);
     }
 
-    /// Returns the age from which a departing batch refreshes a proof.
-    pub(crate) fn compute_refresh_age(&self, gateway: usize) -> Duration {
-        REFRESH_AGE.compute_duration(self.get_round_trip(gateway), 0)
+    /// Sets the indexes of the usable gateways, in ascending order. Returns whether they changed.
+    pub(crate) fn set_open_gateways(&mut self, gateways: GatewayIndexes) -> bool {
+        if self.open_gateways == gateways {
+            return false;
+        }
+        // The robot returns to a gateway that reopens, which spreads the load, unless it was the worse.
+        let primary = self.get_primary();
+        let get_miss_count = |index: usize| {
+            self.estimates
+                .get(index)
+                .map_or(0.0, |estimate| estimate.miss_count)
+        };
+        if get_miss_count(self.preferred_gateway)
+            > get_miss_count(primary) + SUSPECTED_MISS_COUNT / 2.0
+        {
+            self.preferred_gateway = primary;
+        }
+        self.open_gateways = gateways;
+        true
+    }
+
+    /// Returns the gateway that gets scheduled syncs and first requests.
+    pub(crate) fn get_primary(&self) -> usize {
+        self.select_gateway(None, |_| true)
+            .unwrap_or(self.preferred_gateway)
+    }
+
+    /// Returns the first open gateway that `is_usable` accepts. The search starts after `previous`, or
+    /// else at the preferred gateway.
+    pub(crate) fn select_gateway(
+        &self,
+        previous: Option<usize>,
+        is_usable: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
+        let first = previous.map_or(self.preferred_gateway, |previous| previous + 1);
+        let gateways = &self.open_gateways;
+        let (before, after) = gateways.split_at(gateways.partition_point(|&open| open < first));
+        let mut candidates = after.iter().chain(before).copied();
+        candidates.find(|&gateway| is_usable(gateway))
+    }
+
+    /// Returns whether `gateway` is worse than the primary, which therefore gets the first retry too.
+    pub(crate) fn is_suspected(&self, gateway: usize) -> bool {
+        let [own, primary] = [gateway, self.get_primary()].map(|index| self.estimates[index]);
+        own.miss_count > primary.miss_count + SUSPECTED_MISS_COUNT
+            || !self.open_gateways.is_empty() && !self.open_gateways.contains(&gateway)
+    }
+
+    /// Records that `gateway` delivered in time.
+    pub(crate) fn record_answer(&mut self, gateway: usize) {
+        self.estimates[gateway].miss_count *= MISS_DECAY_PER_ANSWER;
+    }
+
+    /// Records that another gateway delivered what `gateway` had not, which a lost frame can explain.
+    pub(crate) fn record_miss(&mut self, gateway: usize) {
+        self.estimates[gateway].miss_count += 1.0;
+        // A much slower gateway starts with a fault.
+        let round_trip_max =
+            self.get_round_trip(gateway).max(IDLE_ROUND_TRIP_MAX) * ROUND_TRIP_RATIO_MAX;
+        let get_miss_count = |index: usize| {
+            let estimate = self.estimates[index];
+            estimate.miss_count + 2.0 * f32::from(estimate.round_trip > Some(round_trip_max))
+        };
+        let limit = get_miss_count(gateway) - MISS_COUNT_EXCESS_MAX;
+        // Without a session any gateway can serve a lease.
+        let is_candidate =
+            |index: &usize| self.open_gateways.contains(index) || self.open_gateways.is_empty();
+        let count = self.estimates.len();
+        let best = (gateway + 1..count)
+            .chain(0..gateway)
+            .filter(is_candidate)
+            .min_by(|&left, &right| get_miss_count(left).total_cmp(&get_miss_count(right)));
+        if gateway == self.get_primary()
+            && let Some(best) = best.filter(|&best| get_miss_count(best) < limit)
+        {
+            self.preferred_gateway = best;
+        }
+    }
+
+    /// Records a miss that no lost frame explains, such as a stale lease.
+    pub(crate) fn record_fault(&mut self, gateway: usize) {
+        self.estimates[gateway].miss_count += 1.0;
+        self.record_miss(gateway);
+    }
+
+    /// Must be called once in each sync period.
+    pub(crate) fn decay_misses(&mut self) {
+        for estimate in &mut self.estimates {
+            estimate.miss_count *= MISS_DECAY_PER_PERIOD;
+        }
+    }
+
+    pub(crate) fn record_round_trip(&mut self, gateway: usize, sample: Duration) {
+        let sample = sample.min(REQUEST_TIMEOUT.maximum);
+        let GatewayEstimate {
+            round_trip,
+            base_round_trip,
+            ..
+        } = &mut self.estimates[gateway];
+        let base = base_round_trip.unwrap_or(sample).min(sample);
+        *base_round_trip = Some(base + (sample - base) / ROUND_TRIP_SMOOTHING);
+        // The estimate drops at once when a queue has drained.
+        let previous_max = sample.max(IDLE_ROUND_TRIP_MAX / 2) * ROUND_TRIP_RATIO_MAX;
+        let previous = round_trip.unwrap_or(sample).min(previous_max);
+        let smoothing = ROUND_TRIP_SMOOTHING * if sample > previous { 1 } else { 2 };
+        *round_trip = Some((previous * (smoothing - 1) + sample) / smoothing);
+        // A faulty gateway that the robot does not use cannot report congestion.
+        if gateway == self.get_primary() {
+            let has_queue = f32::from(self.has_queue(gateway));
+            self.queue_share += QUEUE_SHARE_GAIN * (has_queue - self.queue_share);
+        }
+    }
+
+    /// Records a request that every gateway answers.
+    pub(crate) fn record_request(&mut self, now: MonotonicTime) {
+        self.unanswered_since.get_or_insert(now);
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+    }
+
+    /// Records a reply from any gateway. Returns whether it ends an outage.
+    pub(crate) fn record_reply(&mut self) -> bool {
+        let was_in_outage = self.is_in_outage();
+        (self.unanswered_since, self.unanswered_count) = (None, 0);
+        was_in_outage
+    }
+
+    /// Returns whether every gateway has probably been out of reach, so that an extra sync is useless.
+    pub(crate) fn is_in_outage(&self) -> bool {
+        self.unanswered_count >= OUTAGE_REQUEST_COUNT
+    }
+
+    /// Returns whether no gateway has answered for so long that retries would only load the radio.
+    pub(crate) fn is_silent(&self, now: MonotonicTime) -> bool {
+        self.unanswered_count >= SILENCE_REQUEST_COUNT
+            && self
+                .unanswered_since
+                .is_some_and(|since| now >= since + SILENCE_DURATION)
+    }
+
+    /// Returns the outage that leases and proofs should outlast. That takes airtime, so it is zero on
+    /// a congested radio.
+    pub(crate) fn get_outage_margin(&self) -> Duration {
+        if self.has_outages && self.queue_share <= CONGESTED_QUEUE_SHARE {
+            OUTAGE_DURATION
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Returns the least time between two extra syncs to `gateway`, and between two of its pushes.
+    pub(crate) fn compute_sync_spacing(&self, gateway: usize) -> Duration {
+        SYNC_SPACING.compute_duration(self.get_round_trip(gateway), 0)
     }
 
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         let timeout = REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count);
-        // An answer can also wait in batches, which matters behind a queue and before a miss is counted.
-        // The fastest gateway sets that allowance, so that a slow one cannot raise it.
+        // An answer can also wait for the spacings, which matters behind a queue and before a miss is
+        // counted. The fastest gateway sets that allowance, so that a slow one cannot raise it.
         let spacing_count = match timeout_count {
             0 => 2,
             _ => self.has_queue(gateway).into(),
         };
         let spacings = self
             .iter_references(gateway)
-            .map(|index| self.compute_batch_spacing(index));
-        timeout + spacings.min().unwrap_or_default() * spacing_count
+            .map(|index| self.compute_sync_spacing(index));
+        let spacing = spacings.min().unwrap_or_default();
+        (timeout + spacing * spacing_count).min(FAILOVER_TIMEOUT.max(timeout + spacing / 2))
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
-    pub(crate) fn compute_renewal_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        let mut round_trip = self.get_round_trip(gateway);
-        // The timeout grows to keep probes out of a queue, and a queue reorders nothing. So the jitter of
-        // both hops does not count, down to a timeout of one round trip.
-        if self.reordering_delay > IDLE_REORDERING_DELAY_MAX {
-            round_trip = round_trip
-                .saturating_sub(2 * self.reordering_delay)
-                .max(round_trip / RENEWAL_TIMEOUT.round_trip_count);
+    pub(crate) fn compute_reply_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
+        // The timeout grows to keep retries out of a queue, so jitter counts less.
+        let round_trip = self.get_round_trip(gateway);
+        let base = self.estimates[self.get_primary()]
+            .base_round_trip
+            .unwrap_or(round_trip)
+            .min(round_trip);
+        // Only loss justifies quick retries. They would feed a sudden queue.
+        let miss_count: f32 = self
+            .estimates
+            .iter()
+            .map(|estimate| estimate.miss_count)
+            .sum();
+        let timeout = if timeout_count > 0 && miss_count >= LOSSY_MISS_COUNT {
+            LOSSY_RETRY_INTERVAL.compute_duration(base, timeout_count)
+        } else {
+            REPLY_TIMEOUT.compute_duration((round_trip + 2 * base) / 3, timeout_count)
+        };
+        if self.get_outage_margin().is_zero() {
+            timeout
+        } else {
+            timeout.min(OUTAGE_REPLY_TIMEOUT_MAX)
         }
-        RENEWAL_TIMEOUT.compute_duration(round_trip, timeout_count)
     }
 
-    /// Returns the timeout of the last probe of the session with `gateway`.
-    pub(crate) fn compute_session_probe_timeout(&self, gateway: usize) -> Duration {
-        SESSION_PROBE_TIMEOUT.compute_duration(self.get_round_trip(gateway), 0)
-    }
-
-    /// Returns whether the round trip to `gateway` is longer than on an idle radio.
-    pub(crate) fn has_queue(&self, gateway: usize) -> bool {
-        self.get_round_trip(gateway) > IDLE_ROUND_TRIP_MAX
-    }
-
-    /// Records a delivery from any gateway. Only the preferred gateway's round trip counts as a queue,
-    /// so that a faulty one which the robot does not use cannot report congestion.
-    pub(crate) fn record_delivery(&mut self) {
-        let preferred = self.open_gateways.first();
-        let has_queue = preferred.is_some_and(|&gateway| self.has_queue(gateway));
-        self.queue_share += QUEUE_SHARE_GAIN * (f32::from(has_queue) - self.queue_share);
-    }
-
-    /// Returns whether more of the recent deliveries have shown a queue than jitter explains.
-    pub(crate) fn is_congested(&self) -> bool {
-        self.queue_share > CONGESTED_QUEUE_SHARE
+    /// Returns the timeout of the last check of the session with `gateway`.
+    pub(crate) fn compute_session_check_timeout(&self, gateway: usize) -> Duration {
+        SESSION_CHECK_TIMEOUT.compute_duration(self.get_round_trip(gateway), 0)
     }
 
     /// Returns the earliest time at which the robot may start or repeat a key exchange.
@@ -134,56 +281,102 @@ impl TrafficControl {
     }
 
     pub(crate) fn record_exchange(&mut self, now: MonotonicTime, gateway: usize) {
-        let spacing = self.compute_batch_spacing(gateway);
+        let spacing = self.compute_sync_spacing(gateway);
         self.exchanges.charge_cost(now, spacing);
     }
 
-    pub(crate) fn record_round_trip(&mut self, gateway: usize, sample: Duration) {
-        self.estimates[gateway].record_round_trip(sample);
+    fn has_queue(&self, gateway: usize) -> bool {
+        self.get_round_trip(gateway) > IDLE_ROUND_TRIP_MAX
     }
 
-    /// Records that a fragment arrived `delay` after the summary that was sent behind it.
-    pub(crate) fn record_reordering(&mut self, delay: Duration) {
-        // With this limit, one outlier on a healthy radio does not count as jitter.
-        let sample = delay.min(REORDER_TIMEOUT);
-        self.reordering_delay =
-            (self.reordering_delay * (REORDERING_SMOOTHING - 1) + sample) / REORDERING_SMOOTHING;
+    /// Returns the round trip to expect of `gateway`. All gateways are behind the same radio queue, so that
+    /// is the primary's, unless the primary is much slower than another.
+    fn get_round_trip(&self, gateway: usize) -> Duration {
+        let get_estimate = |index: usize| {
+            self.estimates[index]
+                .round_trip
+                .unwrap_or(IDLE_ROUND_TRIP_MAX)
+        };
+        let primary = self.get_primary();
+        self.iter_references(gateway)
+            .map(|other| get_estimate(other) * ROUND_TRIP_RATIO_MAX)
+            .fold(get_estimate(primary), Ord::min)
     }
 
-    /// Keeps the estimates of retained gateways. [`Self::set_open_gateways`] must follow.
-    pub(crate) fn remap_gateways(&mut self, mapping: &GatewayMapping) {
-        mapping.remap_items(&mut self.estimates, |_| GatewayEstimate::default());
-        self.suspected_gateway = None;
+    /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a
+    /// silent one is outdated.
+    fn iter_references(&self, gateway: usize) -> impl Iterator<Item = usize> {
+        self.open_gateways.iter().copied().chain([gateway])
     }
-}
-
-/// Doubles `initial` `doubling_count` times, up to `maximum`.
-pub(crate) fn compute_backoff(
-    initial: Duration,
-    doubling_count: u32,
-    maximum: Duration,
-) -> Duration {
-    initial
-        .saturating_mul(2_u32.saturating_pow(doubling_count))
-        .min(maximum)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn create_traffic_control() -> TrafficControl {
+        let mut traffic = TrafficControl::new(2, 0);
+        traffic.set_open_gateways([0, 1].into());
+        traffic
+    }
+
     #[test]
-    fn jitter_shortens_the_renewal_timeout_to_at_least_one_round_trip() {
-        for (round_trip_ms, reordering_ms, expected_ms) in
-            [(30, 4, 90), (30, 15, 30), (90, 15, 180)]
-        {
-            let mut traffic = TrafficControl::new(1);
-            traffic.record_round_trip(0, Duration::from_millis(round_trip_ms));
-            (0..100).for_each(|_| traffic.record_reordering(Duration::from_millis(reordering_ms)));
-            assert_eq!(
-                traffic.compute_renewal_timeout(0, 0).as_millis(),
-                expected_ms
-            );
+    fn two_close_misses_change_the_primary_and_rare_ones_do_not() {
+        for (answer_count, expected) in [(2, 1), (20, 0)] {
+            let mut traffic = create_traffic_control();
+            for _ in 0..5 {
+                traffic.record_miss(0);
+                (0..answer_count).for_each(|_| traffic.record_answer(0));
+            }
+            assert_eq!(traffic.get_primary(), expected);
         }
+    }
+
+    #[test]
+    fn return_to_a_faulty_gateway_takes_more_misses_until_its_fault_has_decayed() {
+        for (period_count, expected_miss_count) in [(0, 4), (300, 2)] {
+            let mut traffic = create_traffic_control();
+            traffic.record_fault(0);
+            assert!(traffic.is_suspected(0));
+            (0..period_count).for_each(|_| traffic.decay_misses());
+            let miss_count = (1..10).find(|_| {
+                traffic.record_miss(1);
+                traffic.get_primary() == 0
+            });
+            assert_eq!(miss_count, Some(expected_miss_count));
+        }
+    }
+
+    #[test]
+    fn robot_returns_to_its_gateway_when_the_session_reopens() {
+        let mut traffic = create_traffic_control();
+        for (open_gateways, expected) in [(&[1][..], 1), (&[0, 1], 0)] {
+            traffic.set_open_gateways(open_gateways.into());
+            assert_eq!(traffic.get_primary(), expected);
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_queue_at_the_primary_gateway_cancels_the_outage_margin() {
+        for (slow_gateway, sample_count, expected) in [(0, 3, false), (0, 7, true), (1, 100, false)]
+        {
+            let mut traffic = create_traffic_control();
+            traffic.has_outages = true;
+            for _ in 0..sample_count {
+                traffic.record_round_trip(slow_gateway, Duration::from_millis(30));
+            }
+            assert_eq!(traffic.get_outage_margin().is_zero(), expected);
+        }
+    }
+
+    #[test]
+    fn only_an_open_gateway_limits_the_round_trip_of_another() {
+        let mut traffic = create_traffic_control();
+        traffic.record_round_trip(0, Duration::from_millis(10));
+        traffic.record_round_trip(1, Duration::from_millis(200));
+        traffic.preferred_gateway = 1;
+        assert_eq!(traffic.get_round_trip(1), Duration::from_millis(40));
+        traffic.set_open_gateways([1].as_slice().into());
+        assert_eq!(traffic.get_round_trip(1), Duration::from_millis(200));
     }
 }

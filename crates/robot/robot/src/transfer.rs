@@ -1,90 +1,98 @@
 //! The download of one object from whichever gateway delivers it first.
 //!
-//! A transfer has an independent [`Exchange`] with each gateway, so that a dead, slow or Byzantine
-//! gateway cannot disturb the download from another. It asks the primary gateway at once, and probes
-//! the backups when the primary times out, refuses, sends an invalid object or takes
-//! [`BACKUP_DELAY`]. It retries until its owner drops it.
+//! A transfer asks the primary gateway. After a timeout, a refusal or an invalid object it asks the
+//! next one, and so on until its owner drops it. It only says which request is due; the owner sends it.
+//!
+//! While a download is outstanding, a retry selects no fragments. They are requested again only from a
+//! gateway that has replied since, so retries cannot sustain an overload of the radio. Each gateway's
+//! fragments are assembled apart, and the next gateway is asked at least every [`BACKUP_DELAY`]. So a
+//! dead, slow or Byzantine gateway cannot disturb the download from another.
 
 mod assembly;
-mod channel;
-mod exchange;
+mod source;
 
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use qlease_core::radio::{GatewayMessage, Query, RefusalReason};
-use qlease_core::{ChainExtension, MonotonicTime, ReplicaId};
+use qlease_core::MonotonicTime;
+use qlease_core::radio::{GatewayMessage, Query, RefusalReason, Request, Selection};
 
-pub(crate) use self::channel::{Channel, GatewayLink, GatewayMapping};
-use self::exchange::{Exchange, State};
-use crate::event::Outbox;
-use crate::traffic::policy::{
-    BACKUP_DELAY, IDLE_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD,
-    SECOND_DOWNLOAD_ROUND_TRIP_COUNT,
+pub(crate) use self::assembly::{ChainLinks, Object};
+use self::source::{Progress, Source};
+use crate::channel::Channel;
+use crate::mapping::GatewayMapping;
+use crate::policy::{
+    BACKUP_DELAY, INVALID_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, REORDER_TIMEOUT,
+    REPAIR_RETRY_COUNT, SECOND_DOWNLOAD_ROUND_TRIP_COUNT, STALL_POLL_DELAY_MAX,
 };
-
-/// The chain values of a summary.
-pub(crate) type ChainLinks = Vec<(ReplicaId, ChainExtension)>;
-
-/// A downloaded, unverified object.
-#[derive(Debug)]
-pub(crate) struct Object {
-    /// Empty if the summary is the whole reply.
-    pub(crate) bytes: Vec<u8>,
-    pub(crate) links: ChainLinks,
-}
 
 /// How a gateway answered.
 #[derive(Debug)]
 pub(crate) enum Outcome {
     /// The owner verifies the object, and drops the transfer or calls [`Transfer::reject_object`].
     Complete(Object),
-    /// The transfer continues.
+    /// The transfer continues, unless it is optional.
     Refused(RefusalReason),
+    /// The object of an optional transfer has fragments.
+    Skipped,
 }
 
 #[derive(Debug)]
 pub(crate) struct Transfer {
     query: Query,
+    /// Whether the transfer takes only an object without fragments, and ends at the first reply.
+    pub(crate) is_optional: bool,
+    /// How much longer than a round trip the first reply may take.
+    pub(crate) hold_duration: Duration,
     started_at: MonotonicTime,
-    /// When the download starts, once an outage has ended.
+    first_gateway: usize,
+    /// The gateway of the latest request, if it is retained.
+    current_gateway: Option<usize>,
+    /// The gateway that is asked at `retry_at`, even during a silence or a poll delay.
+    forced_gateway: Option<usize>,
+    retry_at: MonotonicTime,
+    /// When the next gateway is asked, whatever the current one sends.
+    backup_at: MonotonicTime,
+    /// Requests since the latest reply.
+    unanswered_count: u32,
+    /// When the download starts, once a stall has ended.
     recovery_at: Option<MonotonicTime>,
-    /// The next scheduled renewal, which would repeat a download made just before it.
-    pub(crate) next_scheduled_at: MonotonicTime,
     /// By gateway index.
-    exchanges: Vec<Exchange>,
+    sources: Vec<Source>,
 }
 
 impl Transfer {
     /// Creates a transfer whose first request is due at `now`.
     pub(crate) fn new(now: MonotonicTime, channel: &Channel, query: Query) -> Self {
-        let exchanges = (0..channel.links.len()).map(|index| {
-            if index == channel.primary_index {
-                Exchange::new(index, State::Ready, now)
-            } else {
-                Exchange::new(
-                    index,
-                    State::Standby,
-                    now + BACKUP_DELAY.max(channel.traffic.compute_renewal_timeout(index, 0)),
-                )
-            }
-        });
+        let first_gateway = channel.select_first_gateway(now);
         Self {
             query,
+            is_optional: false,
+            hold_duration: Duration::ZERO,
             started_at: now,
+            first_gateway,
+            forced_gateway: Some(first_gateway),
+            current_gateway: None,
+            retry_at: now,
+            backup_at: MonotonicTime::MAX,
+            unanswered_count: 0,
             recovery_at: None,
-            next_scheduled_at: MonotonicTime::MAX,
-            exchanges: exchanges.collect(),
+            sources: channel.links.iter().map(|_| Source::default()).collect(),
         }
     }
 
-    /// Keeps the exchanges with the retained gateways, and probes the new ones at `now`.
+    /// Keeps the progress at the retained gateways, and asks a new one at `now`.
     pub(crate) fn remap_gateways(&mut self, now: MonotonicTime, mapping: &GatewayMapping) {
-        mapping.remap_items(&mut self.exchanges, |index| {
-            Exchange::new(index, State::Standby, now)
-        });
-        for (index, exchange) in self.exchanges.iter_mut().enumerate() {
-            exchange.gateway_index = index;
+        mapping.remap_items(&mut self.sources, |_| Source::default());
+        let find_index = |index| mapping.find_index(index);
+        self.first_gateway = find_index(self.first_gateway).unwrap_or(0);
+        self.current_gateway = self.current_gateway.and_then(find_index);
+        self.forced_gateway = self
+            .forced_gateway
+            .and_then(find_index)
+            .or(mapping.find_new_index());
+        if self.forced_gateway.is_some() || self.poll_timeout() == MonotonicTime::MAX {
+            self.retry_at = now;
         }
     }
 
@@ -96,75 +104,90 @@ impl Transfer {
         self.started_at
     }
 
-    pub(crate) fn is_every_gateway_unreachable(&self) -> bool {
-        self.exchanges.iter().all(Exchange::is_unreachable)
+    pub(crate) fn has_fragments(&self) -> bool {
+        self.sources.iter().any(Source::has_fragments)
     }
 
-    #[cfg(feature = "udp")]
-    pub(crate) fn is_grant_denied(&self) -> bool {
-        self.exchanges
-            .iter()
-            .all(|exchange| exchange.latest_refusal == Some(RefusalReason::NoGrant))
+    /// Iterates over the latest refusal of each gateway, or `None` for one that does not answer.
+    pub(crate) fn iter_refusals(&self) -> impl Iterator<Item = Option<RefusalReason>> {
+        self.sources.iter().map(Source::get_refusal)
     }
 
-    /// Returns whether `reason` is the latest refusal of some gateway that still answers.
     pub(crate) fn has_refusal(&self, reason: RefusalReason) -> bool {
-        self.exchanges
-            .iter()
-            .any(|exchange| exchange.latest_refusal == Some(reason) && !exchange.is_unreachable())
+        self.iter_refusals().any(|refusal| refusal == Some(reason))
     }
 
     /// Finds the index of the gateway to which this transfer sent `request_id`.
     pub(crate) fn find_gateway(&self, request_id: u32) -> Option<usize> {
-        self.exchanges
-            .iter()
-            .position(|exchange| exchange.has_request(request_id))
+        let mut sources = self.sources.iter();
+        sources.position(|source| source.has_request(request_id))
     }
 
-    /// Returns when the next request is due.
+    /// Returns when [`Self::poll_request`] is next due.
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
-        self.exchanges
-            .iter()
-            .map(|exchange| exchange.deadline)
-            .min()
-            .unwrap_or(MonotonicTime::MAX)
+        let download_times = self.sources.iter().filter_map(|source| source.download_at);
+        download_times.fold(self.retry_at.min(self.backup_at), Ord::min)
     }
 
-    /// Sends the requests that are due.
-    pub(crate) fn handle_timeout(
+    /// Makes a request due at `now`, even during a silence or a poll delay.
+    pub(crate) fn force_request(&mut self, now: MonotonicTime, channel: &Channel) {
+        let first = channel.select_first_gateway(now);
+        // A denied robot's syncs take turns at the gateways, because nothing else asks them again.
+        self.forced_gateway = Some(match self.current_gateway {
+            Some(current) if self.sources.get(first).is_some_and(Source::is_denied) => {
+                (current + 1) % self.sources.len()
+            }
+            _ => first,
+        });
+        self.retry_at = now;
+    }
+
+    /// Ends the pause of a silence.
+    pub(crate) fn resume_retries(&mut self, now: MonotonicTime) {
+        self.unanswered_count = 0;
+        self.backup_at = self.backup_at.min(now + BACKUP_DELAY);
+    }
+
+    /// Returns the next request that is due, with the index of its gateway.
+    pub(crate) fn poll_request(
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
-        outbox: &mut Outbox,
-    ) {
-        while let Some(index) = self
-            .exchanges
-            .iter()
-            .position(|exchange| exchange.deadline <= now)
-        {
-            let second_download_at = self.compute_second_download_time(index);
-            let is_probe = match (self.exchanges[index].state, second_download_at) {
-                (State::AwaitingReply, _) => {
-                    self.activate_backups(now);
-                    true
-                }
-                (State::Standby, _) | (State::Ready, Some(_)) => true,
-                (State::Ready, None) if self.exchanges[index].is_in_outage() => true,
-                (State::Incomplete, None)
-                    if self.exchanges[index].is_in_outage()
-                        && self.defer_recovery(now, channel, index) =>
-                {
-                    continue;
-                }
-                (State::Incomplete, Some(start)) if now < start => {
-                    // The probe at `start` measures the round trip again.
-                    self.exchanges[index].schedule_request(State::Ready, start);
-                    continue;
-                }
-                (State::Ready | State::Incomplete, _) => false,
-            };
-            self.exchanges[index].send_request(now, channel, outbox, &self.query, is_probe);
+    ) -> Option<(usize, Request)> {
+        let is_due = |source: &Source| source.download_at.is_some_and(|time| time <= now);
+        let (gateway, selection) = if let Some(gateway) = self.sources.iter().position(is_due) {
+            (gateway, self.sources[gateway].select_fragments(now))
+        } else if self.retry_at.min(self.backup_at) <= now {
+            let gateway = self.select_gateway(now, channel)?;
+            let is_waiting = self.sources.iter().any(Source::has_download)
+                || self.sources[gateway].is_in_stall()
+                || self.unanswered_count > 0;
+            if self.is_optional || is_waiting && !self.is_repair(gateway) {
+                (gateway, Selection::Nothing)
+            } else {
+                (gateway, self.sources[gateway].select_fragments(now))
+            }
+        } else {
+            return None;
+        };
+        let source = &mut self.sources[gateway];
+        let mut query = self.query.clone();
+        if let (true, Query::Lease(query)) = (source.omits_tags, &mut query) {
+            query.attestations.clear();
         }
+        let request = channel.create_request(now, gateway, query, selection);
+        source.record_request(now, &request);
+        let timeout = core::mem::take(&mut self.hold_duration)
+            + channel
+                .traffic
+                .compute_reply_timeout(gateway, self.unanswered_count);
+        self.retry_at = now + timeout;
+        if self.backup_at == MonotonicTime::MAX {
+            self.backup_at = now + timeout.max(BACKUP_DELAY);
+        }
+        self.current_gateway = Some(gateway);
+        self.unanswered_count = self.unanswered_count.saturating_add(1);
+        Some((gateway, request))
     }
 
     /// Handles a reply from the gateway that [`Self::find_gateway`] returned for it.
@@ -172,80 +195,166 @@ impl Transfer {
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
-        gateway_index: usize,
+        gateway: usize,
         message: GatewayMessage,
     ) -> Option<Outcome> {
-        let outcome = self.exchanges[gateway_index].handle_reply(now, channel, message)?;
-        if matches!(outcome, Outcome::Refused(reason) if reason != RefusalReason::Pending) {
-            self.activate_backups(now);
+        let source = &mut self.sources[gateway];
+        let link = &mut channel.links[gateway];
+        // A delivery's echo is a better sample, because it omits the time for which a reply was held.
+        let has_echo = matches!(self.query, Query::Lease(_)) && link.session.is_confirmed();
+        link.session.record_reply();
+        let (progress, round_trip) = source.handle_reply(now, message)?;
+        if let Some(round_trip) = round_trip.filter(|_| !has_echo) {
+            channel.traffic.record_round_trip(gateway, round_trip);
         }
-        Some(outcome)
+        self.unanswered_count = 0;
+        match progress {
+            Progress::Complete(object) => return Some(Outcome::Complete(object)),
+            Progress::Partial => self.schedule_download(gateway, now + REORDER_TIMEOUT),
+            Progress::Available if self.is_optional => return Some(Outcome::Skipped),
+            Progress::Available => {
+                let time = self.compute_download_time(now, channel, gateway);
+                self.schedule_download(gateway, time);
+            }
+            Progress::Refused(RefusalReason::Pending) => {
+                self.retry_at = now + PENDING_TIMEOUT;
+                return Some(Outcome::Refused(RefusalReason::Pending));
+            }
+            Progress::Refused(reason) => {
+                source.delay_request(now, channel, STALL_POLL_DELAY_MAX);
+                self.leave_gateway(now, gateway);
+                return Some(Outcome::Refused(reason));
+            }
+            Progress::CookieRejected(cookie) => {
+                channel.links[gateway].cookie = cookie;
+                source.handle_cookie_rejection(now, channel);
+                if source.not_before <= now {
+                    (self.forced_gateway, self.retry_at) = (Some(gateway), now);
+                } else {
+                    self.leave_gateway(now, gateway);
+                }
+            }
+        }
+        None
     }
 
-    /// Ends the backoff of the requests to `gateway_index`, because the robot can hear it again.
-    pub(crate) fn end_backoff(&mut self, channel: &Channel, gateway_index: usize) {
-        let timeout = channel.traffic.compute_renewal_timeout(gateway_index, 0);
-        self.exchanges[gateway_index].limit_timeout(timeout);
-    }
-
-    /// Continues after the object from `gateway_index` failed verification.
+    /// Continues after the object from `gateway` failed verification.
     pub(crate) fn reject_object(
         &mut self,
         now: MonotonicTime,
         channel: &mut Channel,
-        gateway_index: usize,
+        gateway: usize,
     ) {
-        let exchange = &mut self.exchanges[gateway_index];
-        exchange.schedule_poll(now, channel, IDLE_POLL_DELAY_MAX);
-        exchange.omits_tags = true;
-        self.activate_backups(now);
+        let source = &mut self.sources[gateway];
+        source.delay_request(now, channel, INVALID_POLL_DELAY_MAX);
+        source.omits_tags = true;
+        self.current_gateway = Some(gateway);
+        self.leave_gateway(now, gateway);
     }
 
-    /// Defers the first download after an outage to a random time. Returns whether that is after `now`.
-    fn defer_recovery(&mut self, now: MonotonicTime, channel: &mut Channel, index: usize) -> bool {
-        let start = *self.recovery_at.get_or_insert_with(|| {
-            if self.next_scheduled_at <= now + RECOVERY_SPREAD {
-                self.next_scheduled_at
-            } else {
-                now + channel.sample_delay(RECOVERY_SPREAD)
+    /// Tells traffic control how the first gateway did, now that `gateway` has ended the transfer.
+    pub(crate) fn record_result(&self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
+        let is_late = now > self.started_at + BACKUP_DELAY;
+        let first = self.first_gateway;
+        match (gateway == first, self.sources[gateway].has_failed()) {
+            // Both gateways have waited for the replicas.
+            (_, true) => {}
+            (true, false) if is_late => channel.traffic.record_miss(first),
+            (true, false) => channel.traffic.record_answer(first),
+            (false, false) if is_late || self.sources[first].has_replied => {
+                channel.traffic.record_fault(first)
             }
-        });
-        if now < start {
-            // The other gateways are asked again only if this download fails.
-            for exchange in &mut self.exchanges {
-                exchange.deadline = start + BACKUP_DELAY;
-            }
-            self.exchanges[index].deadline = start;
+            (false, false) => channel.traffic.record_miss(first),
         }
-        now < start
     }
 
-    /// Computes when exchange `index` may start a download, if another one has already started.
-    fn compute_second_download_time(&self, index: usize) -> Option<MonotonicTime> {
-        let exchange = Some(&self.exchanges[index])
-            .filter(|exchange| exchange.download_started_at.is_none())?;
-        let other_start = self
-            .exchanges
-            .iter()
-            .filter_map(|other| other.download_started_at)
-            .max()?;
-        let signing_duration = if matches!(self.query, Query::Time { .. }) {
-            PENDING_TIMEOUT
+    /// Selects the gateway of a retry, or sets the timers to when there will be one.
+    fn select_gateway(&mut self, now: MonotonicTime, channel: &Channel) -> Option<usize> {
+        let (traffic, count) = (&channel.traffic, self.sources.len());
+        let (backup_at, is_backup) = (self.backup_at, self.backup_at <= now);
+        self.retry_at = MonotonicTime::MAX;
+        if let Some(gateway) = self.forced_gateway.take().filter(|&index| index < count) {
+            return Some(gateway);
+        }
+        self.backup_at = MonotonicTime::MAX;
+        if traffic.is_silent(now) {
+            return None;
+        }
+        let current = self.current_gateway.unwrap_or(0);
+        // A timeout is more probably a lost frame than a fault, unless the next gateway is as good.
+        let is_repeated = self.is_repair(current)
+            || self.unanswered_count == 1
+                && count > 0
+                && traffic.is_suspected((current + 1) % count);
+        let first = current + usize::from(is_backup || !is_repeated);
+        let indexes = (first..first + count).map(|index| index % count);
+        let idle_indexes = indexes.filter(|&index| self.sources[index].download_at.is_none());
+        let gateway = idle_indexes
+            .clone()
+            .find(|&index| self.sources[index].not_before <= now);
+        if gateway.is_none() {
+            let ready_times = idle_indexes.map(|index| self.sources[index].not_before);
+            self.backup_at = ready_times.min().unwrap_or(MonotonicTime::MAX);
+        } else if gateway == Some(current) && !is_backup {
+            self.backup_at = backup_at;
+        }
+        gateway
+    }
+
+    /// Returns whether a retry to `gateway` selects its missing fragments. That is small, so it needs no reply.
+    fn is_repair(&self, gateway: usize) -> bool {
+        self.unanswered_count <= REPAIR_RETRY_COUNT
+            && self.sources.get(gateway).is_some_and(Source::has_fragments)
+    }
+
+    fn leave_gateway(&mut self, now: MonotonicTime, gateway: usize) {
+        if self.current_gateway == Some(gateway) {
+            self.retry_at = now;
         } else {
-            Duration::ZERO
-        };
-        Some(
-            other_start
-                + signing_duration
-                + SECOND_DOWNLOAD_ROUND_TRIP_COUNT * exchange.latest_round_trip,
-        )
+            self.backup_at = self.backup_at.min(self.sources[gateway].not_before);
+        }
     }
 
-    fn activate_backups(&mut self, now: MonotonicTime) {
-        for exchange in &mut self.exchanges {
-            if exchange.state == State::Standby {
-                exchange.deadline = now;
-            }
+    fn schedule_download(&mut self, gateway: usize, time: MonotonicTime) {
+        self.sources[gateway].download_at = Some(time);
+        if self.current_gateway == Some(gateway) {
+            self.retry_at = MonotonicTime::MAX;
         }
+    }
+
+    /// Computes when to ask `gateway` for the fragments of the object that it has just described.
+    fn compute_download_time(
+        &mut self,
+        now: MonotonicTime,
+        channel: &mut Channel,
+        gateway: usize,
+    ) -> MonotonicTime {
+        let source = &self.sources[gateway];
+        if source.has_download() {
+            return now;
+        }
+        let other_start = self
+            .sources
+            .iter()
+            .filter_map(|other| other.download_started_at);
+        if let Some(other_start) = other_start.max() {
+            let signing_duration = match self.query {
+                Query::Time { .. } => PENDING_TIMEOUT,
+                _ => Duration::ZERO,
+            };
+            return other_start
+                + signing_duration
+                + SECOND_DOWNLOAD_ROUND_TRIP_COUNT * source.latest_round_trip;
+        }
+        if !source.is_in_stall() {
+            return now;
+        }
+        // The whole site downloads this certificate. Other gateways are asked again only if that fails.
+        let sample_time = || now + channel.sample_delay(RECOVERY_SPREAD);
+        let start = now.max(*self.recovery_at.get_or_insert_with(sample_time));
+        for other in &mut self.sources {
+            other.not_before = other.not_before.max(start + BACKUP_DELAY);
+        }
+        start
     }
 }

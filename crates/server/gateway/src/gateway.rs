@@ -1,12 +1,14 @@
 //! The whole sans-IO core behind one type.
 
 use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_config::UdpConfig;
 use qlease_core::exposure::{AgeRange, WitnessRecord};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
+use qlease_core::radio::DocumentQuery;
 use qlease_core::status::ReportedStatus;
 use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec};
 use qlease_registry::{Request, Response};
@@ -56,6 +58,12 @@ impl Gateway {
         history
             .list_contacts(now, self.catalog.site.list_robots(), subject, period)
             .witnesses
+    }
+
+    /// Sets the addresses of the site's gateways, to which syncs are forwarded. They may include its own.
+    pub fn set_forwarding_addresses(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        let targets = &self.responder.status_table.forwarding_targets;
+        targets.set_addresses(addresses);
     }
 
     /// Reports a new connection to `replica`.
@@ -176,6 +184,11 @@ impl Gateway {
         self.apply_publications(now);
     }
 
+    /// Returns the encoded document that a robot gets for `query`, if the gateway has one.
+    pub fn find_document(&self, query: DocumentQuery) -> Option<&[u8]> {
+        Some(&self.catalog.documents.find_document(query)?.bytes)
+    }
+
     /// Returns the next datagram to send to a replica.
     pub fn poll_feed_datagram(&mut self) -> Option<(ReplicaId, Vec<u8>)> {
         self.subscriber.poll_datagram()
@@ -195,14 +208,13 @@ impl Gateway {
     /// Returns the latest status report of every robot, in any order.
     pub fn list_reports(&self, now: MonotonicTime) -> Vec<(RobotId, ReportedStatus)> {
         self.responder
-            .sessions
-            .lock()
+            .status_table
             .list_reports(now, &self.catalog.site, None)
     }
 
     /// Returns the robots whose key several processes have recently used at once.
     pub fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
-        self.responder.sessions.lock().list_cloned_robots(now)
+        self.responder.status_table.list_cloned_robots(now)
     }
 
     /// Returns when [`Self::handle_timeout`] is due.

@@ -13,7 +13,9 @@
 mod address_pair;
 mod catalog;
 mod contact_history;
+mod discovery_budgets;
 mod fetch;
+mod forwarder;
 mod gateway;
 mod join_table;
 mod outbox;

@@ -9,23 +9,33 @@ use qlease_core::{MonotonicTime, RobotId};
 
 use crate::catalog::Site;
 use crate::contact_history::ContactHistory;
-use crate::responder::DiscoveryState;
+use crate::discovery_budgets::DiscoveryBudgets;
+use crate::forwarder::ForwardingTargets;
+use crate::join_table::JoinTable;
 use crate::sessions::SessionTable;
 
 /// Each part has its own locks. A thread that also needs the catalog locks that first.
 #[derive(Debug)]
 pub(crate) struct StatusTable {
     pub(crate) discovery: Mutex<DiscoveryState>,
+    pub(crate) forwarding_targets: ForwardingTargets,
     pub(crate) contact_history: Arc<ContactHistory>,
-    pub(crate) sessions: Arc<Mutex<SessionTable>>,
+    pub(crate) sessions: SessionTable,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct DiscoveryState {
+    pub(crate) join_table: JoinTable,
+    pub(crate) budgets: DiscoveryBudgets,
 }
 
 impl StatusTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
             discovery: Mutex::default(),
+            forwarding_targets: ForwardingTargets::new(seed),
             contact_history: Arc::default(),
-            sessions: Arc::new(SessionTable::new(seed).into()),
+            sessions: SessionTable::new(seed),
         }
     }
 
@@ -35,10 +45,10 @@ impl StatusTable {
         site: &Site,
         robot: Option<&RobotId>,
     ) -> Vec<(RobotId, ReportedStatus)> {
-        self.sessions.lock().list_reports(now, site, robot)
+        self.sessions.list_reports(now, site, robot)
     }
 
     pub(crate) fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
-        self.sessions.lock().list_cloned_robots(now)
+        self.sessions.list_cloned_robots(now)
     }
 }

@@ -63,6 +63,7 @@ impl LocalCluster {
                 self.write_with_overrides(node, &config, &self.spec.replica_overrides)
             }
             Node::Gateway { site, .. } => {
+                let site_addresses = self.get_gateway_addresses(site).into_iter();
                 let site = self.spec.site_names[site].clone();
                 let config = GatewayConfig {
                     site,
@@ -77,6 +78,7 @@ impl LocalCluster {
                             .join(GATEWAY_KEY_FILE_NAME),
                     ),
                     state_directory: Some(self.layout.get_node_directory(node)),
+                    forwarding_addresses: Some(site_addresses.map(Into::into).collect()),
                     udp: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.gateway_overrides)

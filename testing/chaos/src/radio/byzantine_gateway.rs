@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_core::radio::{CookieReply, GatewayMessage, Refusal, RefusalReason, RobotMessage};
-use qlease_core::session::{Delivery, SessionRequest, decode_unverified_request};
+use qlease_core::session::{Delivery, DeliveryItem, SessionRequest, decode_unverified_request};
 use qlease_core::{Digest, RobotId, codec};
 use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
@@ -14,7 +14,8 @@ use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::byzantine_mailbox::{alter_delivery, create_false_notices, get_sender};
+use super::byzantine_forwarding::{FalseForwarder, remove_forwarding_tags};
+use super::byzantine_mailbox::{alter_delivery, create_false_notices};
 use super::forgery::advance_chain_indexes;
 use super::session_keys::SessionKeys;
 use crate::evidence::FaultEvidence;
@@ -46,6 +47,9 @@ pub(super) struct ByzantineGateway {
     robot_id: RobotId,
     sessions: SessionKeys,
     recent_peers: VecDeque<RobotId>,
+    forwarder: FalseForwarder,
+    /// The last request for a lease that has had a false reply instead of its true one.
+    answered_request_id: Option<u32>,
     behaviours: Vec<GatewayBehaviour>,
     reply_delay: Duration,
     period: Range<RunTime>,
@@ -62,7 +66,7 @@ pub(super) struct ByzantineGateway {
 impl ByzantineGateway {
     pub(super) fn new(
         world: &World,
-        address: SocketAddr,
+        (address, gateways): (SocketAddr, &[SocketAddr]),
         robot: RobotIndex,
         fault: &ByzantineGateways,
         period: Range<RunTime>,
@@ -73,6 +77,14 @@ impl ByzantineGateway {
             robot_id: world.get_robot_id(robot),
             sessions: SessionKeys::new(world.derive_robot_key(robot)),
             recent_peers: VecDeque::new(),
+            forwarder: FalseForwarder::new(
+                gateways
+                    .iter()
+                    .copied()
+                    .filter(|&other| other != address)
+                    .collect(),
+            ),
+            answered_request_id: None,
             behaviours: fault.behaviours.clone(),
             reply_delay: Duration::from_millis(fault.delay_ms.into()),
             next_notice_at: if fault.behaviours.contains(&GatewayBehaviour::FalseNotices) {
@@ -99,11 +111,20 @@ impl ByzantineGateway {
 
     /// Applies every behaviour to `delivery`, and returns whether it passes unchanged.
     fn intercept_delivery(&mut self, now: RunTime, mut delivery: Delivery) -> bool {
-        for peer in delivery.items.iter().filter_map(get_sender) {
+        for peer in delivery
+            .items
+            .iter()
+            .filter_map(|item| self.sessions.find_sender(item))
+        {
             self.recent_peers.push_front(peer.clone());
         }
         self.recent_peers.truncate(RECENT_PEER_COUNT_MAX);
-        let mut arrival = None;
+        let original = delivery.clone();
+        let items = std::mem::take(&mut delivery.items).into_iter();
+        delivery.items = items
+            .filter_map(|item| self.alter_lease_answer(now, item))
+            .collect();
+        let mut arrival = (delivery != original).then_some(now);
         for &behaviour in self
             .behaviours
             .iter()
@@ -111,7 +132,7 @@ impl ByzantineGateway {
         {
             if alter_delivery(
                 behaviour,
-                &self.robot_id,
+                (&self.robot_id, &self.sessions),
                 self.reply_delay,
                 &mut delivery,
                 &mut self.rng,
@@ -125,12 +146,106 @@ impl ByzantineGateway {
             }
         }
         if let Some(arrival) = arrival
-            && !delivery.items.is_empty()
-            && let Some((_, datagram)) = self.sessions.encode_delivery(self.address, delivery)
+            && (!delivery.items.is_empty() || original.items.is_empty())
         {
-            self.schedule_datagram(arrival, datagram);
+            self.schedule_delivery(arrival, delivery);
         }
         arrival.is_none()
+    }
+
+    /// Treats a summary or a refusal in a delivery like one in a datagram of its own.
+    fn alter_lease_answer(&mut self, now: RunTime, item: DeliveryItem) -> Option<DeliveryItem> {
+        let summary = match item {
+            DeliveryItem::Summary(summary) => summary,
+            DeliveryItem::Refusal(refusal)
+                if self.answered_request_id == Some(refusal.request_id) =>
+            {
+                return None;
+            }
+            item => return Some(item),
+        };
+        match GatewayMessage::decode(&self.alter_message(now, GatewayMessage::Summary(summary))?) {
+            Ok(GatewayMessage::Summary(summary)) => Some(DeliveryItem::Summary(summary)),
+            _ => None,
+        }
+    }
+
+    /// Returns the datagram that replaces a fragment or a summary, if any.
+    fn alter_message(&mut self, now: RunTime, message: GatewayMessage) -> Option<Vec<u8>> {
+        if self.answered_request_id == Some(message.get_request_id()) {
+            return None;
+        }
+        self.record_reply(message.clone());
+        let datagram = codec::encode(&message);
+        let Some(behaviour) = self.select_behaviour(now, message.get_request_id()) else {
+            return Some(datagram);
+        };
+        let altered = match (behaviour, message) {
+            (GatewayBehaviour::MalformReplies, _) => Some(mutate_bytes(&datagram, &mut self.rng)),
+            (GatewayBehaviour::WithholdFragments, GatewayMessage::Fragment(fragment))
+                if fragment.index == 0 =>
+            {
+                None
+            }
+            (GatewayBehaviour::FalseExpiry, GatewayMessage::Summary(mut summary)) => {
+                summary.expiry += Duration::from_secs(3600);
+                if self.rng.random() {
+                    advance_chain_indexes(&mut summary.links);
+                }
+                Some(codec::encode(&GatewayMessage::Summary(summary)))
+            }
+            _ => return Some(datagram),
+        };
+        self.evidence.add_count(behaviour.into(), 1);
+        altered
+    }
+
+    /// Schedules a made-up reply to a request if its behaviour is one that does, and returns whether it is.
+    fn answer_falsely(&mut self, now: RunTime, request_id: u32, is_sync: bool) -> bool {
+        let (behaviour, reply) = match self.select_behaviour(now, request_id) {
+            Some(behaviour @ GatewayBehaviour::FalseRefusals) => (
+                behaviour,
+                vec![create_false_refusal(request_id, &mut self.rng)],
+            ),
+            Some(behaviour @ GatewayBehaviour::ReplayReplies)
+                if !self.recorded_replies.is_empty() =>
+            {
+                let index = self.rng.random_range(..self.recorded_replies.len());
+                (behaviour, self.recorded_replies[index].clone())
+            }
+            _ => return false,
+        };
+        self.evidence.add_count(behaviour.into(), 1);
+        let arrival = now + FALSE_REPLY_DELAY;
+        for mut message in reply {
+            match &mut message {
+                GatewayMessage::Fragment(fragment) => fragment.request_id = request_id,
+                GatewayMessage::Summary(summary) => summary.request_id = request_id,
+                _ => {}
+            }
+            let item = match message {
+                GatewayMessage::Summary(summary) if is_sync => DeliveryItem::Summary(summary),
+                GatewayMessage::Refusal(refusal) if is_sync => DeliveryItem::Refusal(refusal),
+                message => {
+                    self.schedule_datagram(arrival, codec::encode(&message));
+                    continue;
+                }
+            };
+            self.schedule_delivery(
+                arrival,
+                Delivery {
+                    echo: None,
+                    items: vec![item],
+                },
+            );
+        }
+        true
+    }
+
+    fn schedule_delivery(&mut self, arrival: RunTime, delivery: Delivery) {
+        for (_, datagram) in self.sessions.encode_delivery(self.address, delivery) {
+            self.schedule_datagram(arrival, datagram);
+        }
     }
 
     fn schedule_datagram(&mut self, arrival: RunTime, datagram: Vec<u8>) {
@@ -160,38 +275,40 @@ impl RobotHook for ByzantineGateway {
         now: RunTime,
         destination: SocketAddr,
         datagram: &[u8],
-        _: &mut HookActions,
+        actions: &mut HookActions,
     ) -> bool {
-        let Some(request) = decode_request(datagram).filter(|_| destination == self.address) else {
+        if destination != self.address || !self.period.contains(&now) {
             return true;
-        };
-        let request_id = request.request_id;
-        let (behaviour, reply) = match self.select_behaviour(now, request_id) {
-            Some(behaviour @ GatewayBehaviour::FalseRefusals) => (
-                behaviour,
-                vec![create_false_refusal(request_id, &mut self.rng)],
-            ),
-            Some(behaviour @ GatewayBehaviour::ReplayReplies)
-                if !self.recorded_replies.is_empty() =>
-            {
-                (
-                    behaviour,
-                    self.recorded_replies[self.rng.random_range(..self.recorded_replies.len())]
-                        .clone(),
-                )
-            }
-            _ => return true,
-        };
-        self.evidence.add_count(behaviour.into(), 1);
-        for mut message in reply {
-            match &mut message {
-                GatewayMessage::Fragment(fragment) => fragment.request_id = request_id,
-                GatewayMessage::Summary(summary) => summary.request_id = request_id,
-                _ => {}
-            }
-            self.schedule_datagram(now + FALSE_REPLY_DELAY, codec::encode(&message));
         }
-        false
+        if let Some((request_id, is_sync)) = find_request(datagram)
+            && self.answer_falsely(now, request_id, is_sync)
+        {
+            if !is_sync {
+                return false;
+            }
+            // The sync's proofs still reach their recipients.
+            self.answered_request_id = Some(request_id);
+        }
+        if self.behaviours.contains(&GatewayBehaviour::FalseForwarding)
+            && self
+                .forwarder
+                .forward_copies(datagram, &mut self.rng, actions)
+        {
+            self.evidence
+                .add_count(GatewayBehaviour::FalseForwarding.into(), 1);
+        }
+        if self
+            .behaviours
+            .contains(&GatewayBehaviour::WithholdForwarding)
+            && let Some(key) = self.sessions.get_key(destination)
+            && let Some(datagram) = remove_forwarding_tags(key, datagram)
+        {
+            self.evidence
+                .add_count(GatewayBehaviour::WithholdForwarding.into(), 1);
+            actions.sends.push((destination, datagram));
+            return false;
+        }
+        true
     }
 
     fn intercept_inbound(
@@ -201,41 +318,31 @@ impl RobotHook for ByzantineGateway {
         datagram: &[u8],
         actions: &mut HookActions,
     ) -> bool {
-        if source == self.address
-            && let Some(delivery) = self.sessions.read_inbound(source, datagram)
-        {
+        let delivery = self.sessions.read_inbound(source, datagram);
+        if source != self.address {
+            return true;
+        } else if let Some(delivery) = delivery {
             return self.intercept_delivery(now, delivery);
         }
-        let Some(Ok(message @ (GatewayMessage::Fragment(_) | GatewayMessage::Summary(_)))) =
-            (source == self.address).then(|| GatewayMessage::decode(datagram))
+        let Ok(message @ (GatewayMessage::Fragment(_) | GatewayMessage::Summary(_))) =
+            GatewayMessage::decode(datagram)
         else {
             return true;
         };
-        self.record_reply(message.clone());
-        let Some(behaviour) = self.select_behaviour(now, message.get_request_id()) else {
-            return true;
-        };
-        match (behaviour, message) {
-            (GatewayBehaviour::DelayReplies, _) => {
-                self.schedule_datagram(now + self.reply_delay, datagram.to_vec())
+        // A delivery is always delayed, and so are the fragments before it.
+        let is_delayed =
+            self.period.contains(&now) && self.behaviours.contains(&GatewayBehaviour::DelayReplies);
+        match self.alter_message(now, message) {
+            Some(altered) if is_delayed => {
+                self.evidence
+                    .add_count(GatewayBehaviour::DelayReplies.into(), 1);
+                self.schedule_datagram(now + self.reply_delay, altered);
             }
-            (GatewayBehaviour::MalformReplies, _) => actions
+            Some(altered) if altered == datagram => return true,
+            altered => actions
                 .deliveries
-                .push((source, mutate_bytes(datagram, &mut self.rng))),
-            (GatewayBehaviour::WithholdFragments, GatewayMessage::Fragment(fragment))
-                if fragment.index == 0 => {}
-            (GatewayBehaviour::FalseExpiry, GatewayMessage::Summary(mut summary)) => {
-                summary.expiry += Duration::from_secs(3600);
-                if self.rng.random() {
-                    advance_chain_indexes(&mut summary.links);
-                }
-                actions
-                    .deliveries
-                    .push((source, codec::encode(&GatewayMessage::Summary(summary))));
-            }
-            _ => return true,
+                .extend(altered.map(|altered| (source, altered))),
         }
-        self.evidence.add_count(behaviour.into(), 1);
         false
     }
 
@@ -272,14 +379,16 @@ impl RobotHook for ByzantineGateway {
     }
 }
 
-/// Decodes a request for an object, in a session or plain.
-fn decode_request(datagram: &[u8]) -> Option<qlease_core::radio::Request> {
+/// Finds the ID of a request for an object, and whether it is part of a sync.
+fn find_request(datagram: &[u8]) -> Option<(u32, bool)> {
     match (
         decode_unverified_request(datagram),
         RobotMessage::decode(datagram),
     ) {
-        (Ok((_, SessionRequest::Object { request, .. })), _)
-        | (_, Ok(RobotMessage::Request(request))) => Some(request),
+        (Ok((_, SessionRequest::Sync(sync))), _) => Some((sync.lease?.request_id, true)),
+        (Ok((_, SessionRequest::Object(request))), _) | (_, Ok(RobotMessage::Request(request))) => {
+            Some((request.request_id, false))
+        }
         _ => None,
     }
 }

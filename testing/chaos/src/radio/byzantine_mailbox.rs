@@ -2,33 +2,40 @@
 
 use std::time::Duration;
 
-use qlease_core::session::{Delivery, DeliveryItem, RelayTimestamp};
-use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
+use qlease_core::session::{Delivery, DeliveryItem, RelayTimestamp, Schedule};
+use qlease_core::{Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
+use super::session_keys::SessionKeys;
 use crate::scenario::GatewayBehaviour;
 
 /// Withholding affects one pair of robots in this many, so that the gateway mostly works.
 const WITHHELD_PAIR_DIVISOR: u8 = 4;
 
+/// False introductions name up to this many of the first this many grants.
+const FALSE_INTRODUCTION_COUNT_MAX: u32 = 100;
+
 /// Applies `behaviour` to a delivery for `recipient`, and returns whether that has any effect.
 pub(super) fn alter_delivery(
     behaviour: GatewayBehaviour,
-    recipient: &RobotId,
+    (recipient, sessions): (&RobotId, &SessionKeys),
     delay: Duration,
     delivery: &mut Delivery,
     rng: &mut StdRng,
 ) -> bool {
     let is_withheld = |item: &DeliveryItem| {
-        get_sender(item).is_some_and(|peer| {
+        sessions.find_sender(item).is_some_and(|peer| {
             let pair_hash = Digest::compute("withheld pair", &(recipient, peer));
             pair_hash.0[0].is_multiple_of(WITHHELD_PAIR_DIVISOR)
         })
     };
+    let is_reply = delivery.items.iter().any(is_lease_answer);
     let (original, items) = (delivery.clone(), &mut delivery.items);
     match behaviour {
-        GatewayBehaviour::WithholdRelayed if items.iter().any(is_withheld) => items.clear(),
+        GatewayBehaviour::WithholdRelayed if items.iter().any(is_withheld) => {
+            items.retain(is_lease_answer)
+        }
         GatewayBehaviour::WithholdRelayed => {
             items.retain(|item| !matches!(item, DeliveryItem::Grant(_)))
         }
@@ -46,6 +53,35 @@ pub(super) fn alter_delivery(
                 }
             }
         }
+        GatewayBehaviour::FalseSchedules if is_reply => {
+            items.retain(|item| !matches!(item, DeliveryItem::Schedule(_)));
+            let schedule = Schedule {
+                shift_ms: rng.random::<i16>() >> rng.random_range(0..8),
+                outage_ms: rng.random::<u16>() >> rng.random_range(0..8),
+            };
+            items.insert(0, DeliveryItem::Schedule(schedule));
+        }
+        GatewayBehaviour::FalseIntroductions if is_reply => {
+            items.retain(|item| !matches!(item, DeliveryItem::Introductions(_)));
+            let indexes = (0..rng.random_range(0..FALSE_INTRODUCTION_COUNT_MAX))
+                .map(|_| GrantIndex(rng.random_range(0..FALSE_INTRODUCTION_COUNT_MAX)));
+            items.insert(0, DeliveryItem::Introductions(indexes.collect()));
+        }
+        GatewayBehaviour::FalsePoses => {
+            let mut previous = None;
+            for item in items {
+                if let DeliveryItem::Proof(delivered) = item
+                    && let Some((pose, echo)) =
+                        previous.replace((delivered.pose, delivered.proof.echo))
+                {
+                    if rng.random() {
+                        delivered.pose = pose;
+                    } else {
+                        delivered.proof.echo = echo;
+                    }
+                }
+            }
+        }
         GatewayBehaviour::DelayDeliveries => {
             delivery.echo = delivery.echo.map(|echo| echo.add_duration(delay));
             return true;
@@ -54,6 +90,10 @@ pub(super) fn alter_delivery(
         _ => {}
     }
     *delivery != original
+}
+
+fn is_lease_answer(item: &DeliveryItem) -> bool {
+    matches!(item, DeliveryItem::Summary(_) | DeliveryItem::Refusal(_))
 }
 
 /// Creates notices about `robots` for the recipient's `version`, the next one, or one that never comes.
@@ -69,12 +109,5 @@ pub(super) fn create_false_notices(
         items: robots
             .map(|peer| DeliveryItem::Removed { peer, site_version })
             .collect(),
-    }
-}
-
-pub(super) fn get_sender(item: &DeliveryItem) -> Option<&RobotId> {
-    match item {
-        DeliveryItem::Proof { peer, .. } | DeliveryItem::Exchange { peer, .. } => Some(peer),
-        _ => None,
     }
 }

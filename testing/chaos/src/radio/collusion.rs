@@ -1,7 +1,7 @@
 //! What one robot receives from compromised robots through a gateway that colludes with them.
 //!
 //! A correct gateway forwards no grant from a robot, and nothing from a revoked one. The colluding one
-//! is the one that robots prefer. It withholds the notices about compromised robots, and answers every
+//! sees every sync, directly or forwarded. It withholds the notices about compromised robots, and answers every
 //! item for one with forged grants and a fresh proof under that robot's real pair key.
 
 use std::collections::BTreeMap;
@@ -11,13 +11,15 @@ use std::time::Duration;
 
 use qlease_byzantine::RecentItems;
 use qlease_core::radio::Membership;
-use qlease_core::session::{Delivery, DeliveryItem, ProofStamp};
-use qlease_core::{Lease, RobotId, ZoneId};
+use qlease_core::session::{
+    DeliveredProof, Delivery, DeliveryItem, PeerName, ProofStamp, SyncItem,
+};
+use qlease_core::{Lease, RobotId, WallTime, ZoneId};
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
 use super::forgery::rewrite_holder;
-use super::session_keys::{SessionKeys, decode_batch};
+use super::session_keys::{SessionKeys, decode_sync};
 use crate::evidence::FaultEvidence;
 use crate::scenario::{CompromisedRobots, RobotBehaviour};
 
@@ -41,6 +43,7 @@ pub(super) struct Collusion {
     /// The compromised robots that owe an answer, each with the stamp of the request.
     requests: Vec<(RobotId, ProofStamp)>,
     requested_at: RunTime,
+    last_stamp: ProofStamp,
 }
 
 impl Collusion {
@@ -66,6 +69,7 @@ impl Collusion {
             stolen_memberships: RecentItems::default(),
             requests: Vec::new(),
             requested_at: RunTime::MAX,
+            last_stamp: ProofStamp::default(),
         }
     }
 
@@ -105,7 +109,7 @@ impl Collusion {
         actions: &mut HookActions,
     ) -> Option<()> {
         let lease = core.export_lease()?;
-        let later_time = lease.certificate.entries[0].attestation.expiry + Duration::from_hours(24);
+        let later_time = compute_expiry(&lease) + Duration::from_secs(5);
         let mut pair_key = core
             .export_pair_keys()
             .find(|record| record.robot_id == *peer)?;
@@ -119,11 +123,12 @@ impl Collusion {
             let proof = pair_key.create_answer(lease.cluster, stamp, later_time);
             let items = vec![
                 DeliveryItem::Grant(membership),
-                DeliveryItem::Proof {
-                    peer: peer.clone(),
+                DeliveryItem::Proof(DeliveredProof {
+                    peer: PeerName::Id(peer.clone()),
                     stamp,
+                    pose: None,
                     proof,
-                },
+                }),
             ];
             actions.deliveries.extend(
                 self.sessions
@@ -132,6 +137,15 @@ impl Collusion {
         }
         Some(())
     }
+}
+
+/// Computes the expiry of the first attestation of `lease`, with its chain value.
+fn compute_expiry(lease: &Lease) -> WallTime {
+    let entry = &lease.certificate.entries[0];
+    let chain = entry.attestation.chain.as_ref().zip(entry.extension);
+    let extension =
+        chain.map(|(chain, extension)| chain.compute_extension_duration(extension.index));
+    entry.attestation.expiry + extension.unwrap_or_default()
 }
 
 impl RobotHook for Collusion {
@@ -173,17 +187,26 @@ impl RobotHook for Collusion {
     fn intercept_outbound(
         &mut self,
         now: RunTime,
-        destination: SocketAddr,
+        _: SocketAddr,
         datagram: &[u8],
         _: &mut HookActions,
     ) -> bool {
-        if destination == self.gateway
-            && self.period.contains(&now)
-            && let Some(batch) = decode_batch(datagram)
+        if self.period.contains(&now)
+            && let Some(sync) = decode_sync(datagram)
         {
-            for item in batch.items {
-                if self.own_memberships.contains_key(&item.peer) {
-                    self.requests.push((item.peer, batch.stamp));
+            let set = sync.proofs.map(|tagged| tagged.set);
+            self.last_stamp = set.as_ref().map_or(self.last_stamp, |set| set.stamp);
+            let proofs = set.iter().flat_map(|set| &set.proofs);
+            let exchange_peers = sync.items.iter().filter_map(|item| match item {
+                SyncItem::Exchange { peer, .. } => Some(peer),
+                SyncItem::LookUp(_) => None,
+            });
+            for peer in proofs
+                .filter_map(|item| self.sessions.find_robot(&item.peer))
+                .chain(exchange_peers)
+            {
+                if self.own_memberships.contains_key(peer) {
+                    self.requests.push((peer.clone(), self.last_stamp));
                     self.requested_at = now;
                 }
             }

@@ -1,4 +1,4 @@
-//! A robot in an attacker's hands. It holds its real keys, so its damaged batches authenticate.
+//! A robot in an attacker's hands. It holds its real keys, so its damaged syncs authenticate.
 //!
 //! [`super::collusion`] presents its forged grants to its neighbours.
 
@@ -116,11 +116,15 @@ impl RobotHook for CompromisedRobot {
         datagram: &[u8],
         _: &mut HookActions,
     ) -> bool {
-        let is_own_notice = |item: &DeliveryItem| matches!(item, DeliveryItem::Removed { peer, .. } if *peer == self.robot_id);
+        let is_revocation_notice = |item: &DeliveryItem| match item {
+            DeliveryItem::Removed { peer, .. } => *peer == self.robot_id,
+            DeliveryItem::Refusal(refusal) => refusal.reason == RefusalReason::NoGrant,
+            _ => false,
+        };
         let delivery = self.sessions.read_inbound(source, datagram);
         // A core that never learns of its revocation keeps retrying, and keeps its old proofs.
         let is_revocation_notice = delivery
-            .is_some_and(|delivery| delivery.items.iter().any(is_own_notice))
+            .is_some_and(|delivery| delivery.items.iter().any(is_revocation_notice))
             || matches!(GatewayMessage::decode(datagram), Ok(GatewayMessage::Refusal(refusal)) if refusal.reason == RefusalReason::NoGrant);
         !(is_revocation_notice && self.begin_action(now, RobotBehaviour::KeepRenewing))
     }

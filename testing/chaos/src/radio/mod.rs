@@ -3,6 +3,7 @@
 //! A gateway holds only session keys, so to its robots a Byzantine gateway is the same as a correct one whose
 //! datagrams are altered on arrival.
 
+mod byzantine_forwarding;
 mod byzantine_gateway;
 mod byzantine_mailbox;
 mod collusion;
@@ -87,7 +88,7 @@ pub(crate) fn create_hook(
                     {
                         hooks.push(Box::new(ByzantineGateway::new(
                             world,
-                            address,
+                            (address, gateways),
                             robot,
                             &settings,
                             period.clone(),

@@ -4,14 +4,17 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use qlease_core::session::{
-    Batch, Delivery, HandshakeReply, SessionKey, SessionReply, SessionRequest,
-    decode_unverified_reply, decode_unverified_request,
+    Delivery, DeliveryItem, EncodedItems, HandshakeReply, PeerName, SessionKey, SessionReply,
+    SessionRequest, Sync, decode_unverified_reply, decode_unverified_request,
 };
+use qlease_core::{GrantIndex, RobotId};
 use qlease_robot::RobotKey;
 
 pub(super) struct SessionKeys {
     robot_key: RobotKey,
     keys: BTreeMap<SocketAddr, SessionKey>,
+    /// The holders of the grants that the robot has been sent.
+    robots: BTreeMap<GrantIndex, RobotId>,
 }
 
 impl SessionKeys {
@@ -19,6 +22,7 @@ impl SessionKeys {
         Self {
             robot_key,
             keys: BTreeMap::new(),
+            robots: BTreeMap::new(),
         }
     }
 
@@ -29,6 +33,12 @@ impl SessionKeys {
         datagram: &[u8],
     ) -> Option<Delivery> {
         if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(datagram) {
+            for item in &delivery.items {
+                if let DeliveryItem::Grant(membership) = item {
+                    self.robots
+                        .insert(membership.grant.index, membership.grant.robot.clone());
+                }
+            }
             return Some(delivery);
         }
         if let Ok(HandshakeReply::Welcome { ciphertext, .. }) = HandshakeReply::decode(datagram) {
@@ -38,26 +48,51 @@ impl SessionKeys {
         None
     }
 
+    pub(super) fn find_robot<'a>(&'a self, name: &'a PeerName) -> Option<&'a RobotId> {
+        match name {
+            PeerName::Index(index) => self.robots.get(index),
+            PeerName::Id(robot) => Some(robot),
+        }
+    }
+
+    pub(super) fn find_sender<'a>(&'a self, item: &'a DeliveryItem) -> Option<&'a RobotId> {
+        match item {
+            DeliveryItem::Proof(proof) => self.find_robot(&proof.peer),
+            DeliveryItem::Exchange { peer, .. } => Some(peer),
+            _ => None,
+        }
+    }
+
     pub(super) fn get_key(&self, gateway: SocketAddr) -> Option<&SessionKey> {
         self.keys.get(&gateway)
     }
 
-    /// Returns `gateway` with the datagram in which it would send `delivery`.
+    /// Returns `gateway` with each datagram in which it would send `delivery`.
     pub(super) fn encode_delivery(
         &self,
         gateway: SocketAddr,
         delivery: Delivery,
-    ) -> Option<(SocketAddr, Vec<u8>)> {
-        let mut datagram = Vec::new();
-        self.get_key(gateway)?
-            .encode_reply(&SessionReply::Delivery(delivery), &mut datagram);
-        Some((gateway, datagram))
+    ) -> Vec<(SocketAddr, Vec<u8>)> {
+        let Some(key) = self.get_key(gateway) else {
+            return Vec::new();
+        };
+        let mut parts = vec![EncodedItems::default()];
+        for item in &delivery.items {
+            while !parts.last_mut().is_some_and(|items| items.try_push(item)) {
+                parts.push(EncodedItems::default());
+            }
+        }
+        Vec::from_iter(parts.iter().map(|items| {
+            let mut datagram = Vec::new();
+            key.encode_delivery(delivery.echo, items, &mut datagram);
+            (gateway, datagram)
+        }))
     }
 }
 
-pub(super) fn decode_batch(datagram: &[u8]) -> Option<Batch> {
+pub(super) fn decode_sync(datagram: &[u8]) -> Option<Sync> {
     match decode_unverified_request(datagram) {
-        Ok((_, SessionRequest::Batch(batch))) => Some(batch),
+        Ok((_, SessionRequest::Sync(sync))) => Some(sync),
         _ => None,
     }
 }

@@ -5,6 +5,7 @@
 //!   minutes. CI runs them with a tenth of the fleet.
 //! - `field_misses` has the targets that the product misses. CI also runs its ignored tests.
 
+mod false_syncs;
 mod faulty_gateway;
 mod field;
 mod field_misses;

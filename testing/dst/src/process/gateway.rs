@@ -1,20 +1,31 @@
 //! A gateway. It has no disk, so it always starts from the first trust bundle.
 
 use std::any::Any;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result};
 use bytes::Bytes;
+use qlease_core::codec;
+use qlease_core::radio::{DocumentQuery, OBJECT_SIZE_MAX};
+use qlease_core::zone_names::ZoneTable;
 use qlease_core::{MonotonicTime, ReplicaId, SiteId, TrustBundle};
 use qlease_gateway::{Gateway, Outbox};
+use qlease_registry::{ClientRequest, ClientResponse};
 
-use super::{Input, Peer, Process, StepContext, encode_frame};
+use super::{Input, Peer, Process, StepContext, decode_frame, encode_frame};
 use crate::Node;
+use crate::node::{GATEWAY_SITES, to_site_id};
+
+/// The runtime's timeout for a response in the client protocol.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct GatewayProcess {
     site: SiteId,
     bundle: TrustBundle,
     core: Gateway,
     replicas: Vec<Peer>,
+    /// The unanswered requests in the client protocol, by their IDs, which are their deadlines.
+    requests: Vec<(Peer, MonotonicTime)>,
 }
 
 impl GatewayProcess {
@@ -24,6 +35,7 @@ impl GatewayProcess {
             core: Gateway::new(site, bundle.clone(), [0; 32]),
             bundle,
             replicas: Vec::new(),
+            requests: Vec::new(),
         }
     }
 
@@ -42,6 +54,46 @@ impl GatewayProcess {
         self.core.must_close_feed(replica)
     }
 
+    /// Checks that the gateway serves a zone table that robots accept under `bundle`.
+    pub(crate) fn check_zone_table(&self, bundle: &TrustBundle) -> Result<()> {
+        let bytes = self
+            .core
+            .find_document(DocumentQuery::ZoneTable { zone_count_min: 0 });
+        let table: ZoneTable =
+            codec::decode(bytes.context("gateway has no zone table")?, OBJECT_SIZE_MAX)?;
+        table
+            .verify(bundle, self.site)
+            .context("gateway's zone table does not verify")
+    }
+
+    /// The feeds cause an input at least every 100 ms, so this needs no timer.
+    fn send_client_requests(&mut self, context: &mut StepContext) {
+        let now = context.clocks.monotonic;
+        for (peer, _) in self
+            .requests
+            .extract_if(.., |(_, deadline)| *deadline <= now)
+        {
+            self.core.handle_client_response(now, peer.replica_id, None);
+        }
+        while let Some((replica_id, request)) = self.core.poll_client_request(now) {
+            let Some(&peer) = self
+                .replicas
+                .iter()
+                .find(|peer| peer.replica_id == replica_id)
+            else {
+                self.core.handle_client_response(now, replica_id, None);
+                continue;
+            };
+            let deadline = now + REQUEST_TIMEOUT;
+            self.requests.push((peer, deadline));
+            let frame = encode_frame(&ClientRequest {
+                id: deadline.0,
+                request,
+            });
+            context.client_frames.push((peer.node, frame));
+        }
+    }
+
     /// Removes and returns the open connections that the gateway closes.
     pub(crate) fn take_suspended_connections(&mut self) -> Vec<Peer> {
         let is_suspended = |peer: &mut Peer| self.core.must_close_feed(peer.replica_id);
@@ -52,7 +104,14 @@ impl GatewayProcess {
 impl Process for GatewayProcess {
     fn restart(&mut self, _: &mut StepContext, seed: [u8; 32]) -> Result<()> {
         self.core = Gateway::new(self.site, self.bundle.clone(), seed);
+        let site_gateways = (0..)
+            .zip(GATEWAY_SITES)
+            .filter(|(_, site)| to_site_id(*site) == self.site);
+        self.core.set_forwarding_addresses(
+            site_gateways.map(|(index, _)| Node::Gateway(index).to_address()),
+        );
         self.replicas.clear();
+        self.requests.clear();
         Ok(())
     }
 
@@ -85,8 +144,23 @@ impl Process for GatewayProcess {
                 self.core
                     .handle_datagram(now, sender.to_address(), &datagram, &mut outbox);
             }
+            Input::ClientFrame(sender, frame) => {
+                if let Some(ClientResponse { id, response }) = decode_frame(&frame) {
+                    let is_answered = |(peer, deadline): &mut (Peer, MonotonicTime)| {
+                        (peer.node, deadline.0) == (sender, id)
+                    };
+                    for (peer, _) in self.requests.extract_if(.., is_answered) {
+                        self.core.handle_client_response(
+                            now,
+                            peer.replica_id,
+                            Some(response.clone()),
+                        );
+                    }
+                }
+            }
             Input::Start { .. } | Input::Timeout => self.core.handle_timeout(now, &mut outbox),
         }
+        self.send_client_requests(context);
         let find_node = |id| {
             Some(
                 self.replicas

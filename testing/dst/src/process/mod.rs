@@ -23,11 +23,15 @@ pub(crate) struct Peer {
 
 #[derive(Clone)]
 pub(crate) enum Input {
-    Start { seed: [u8; 32] },
+    Start {
+        seed: [u8; 32],
+    },
     Connected(Peer),
     Disconnected(Peer),
     Frame(Peer, Bytes),
     Datagram(Node, Bytes),
+    /// A gateway's request in a replica's client protocol, or its response.
+    ClientFrame(Node, Bytes),
     Timeout,
 }
 
@@ -39,6 +43,8 @@ pub(crate) struct StepContext {
     pub(crate) messages: Vec<(Node, Bytes)>,
     /// Datagrams between a gateway and a replica, whose `messages` use their connection.
     pub(crate) feed_datagrams: Vec<(Node, Bytes)>,
+    /// See [`Input::ClientFrame`].
+    pub(crate) client_frames: Vec<(Node, Bytes)>,
 }
 
 pub(crate) trait Process {

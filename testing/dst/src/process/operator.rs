@@ -418,7 +418,8 @@ impl Process for OperatorProcess {
                 self.send_requests(context, &Vec::from_iter(self.replicas.keys().copied()));
                 self.flood.clear();
             }
-            Input::Timeout | Input::Start { .. } | Input::Datagram(..) => {}
+            Input::Timeout | Input::Start { .. } | Input::Datagram(..) | Input::ClientFrame(..) => {
+            }
         }
         self.poll_submissions(context);
         Ok(())

@@ -16,7 +16,7 @@ use qlease_replica::{
 use super::disk::{Disk, PowerState};
 use super::{Input, Peer, Process, StepContext, encode_frame};
 use crate::Node;
-use crate::node::{SITE_NAMES, to_site_id};
+use crate::node::{GATEWAY_COUNT, SITE_NAMES, to_site_id};
 
 /// A replica. A value assigned to a public field takes effect at its next start.
 pub struct ReplicaProcess {
@@ -247,10 +247,21 @@ impl Process for ReplicaProcess {
                     .handle_frame(self.links[&peer.node], &frame);
                 core.handle_frame(context.clocks, self.links[&peer.node], &frame)?
             }
+            Input::ClientFrame(sender, frame) => {
+                core.handle_frame(context.clocks, create_client_link(sender), &frame)?
+            }
             Input::Timeout => core.handle_timeout(context.clocks)?,
             Input::Start { .. } | Input::Connected(_) => {}
         }
         while let Some(transmit) = core.poll_transmit() {
+            let mut gateways = (0..GATEWAY_COUNT).map(Node::Gateway);
+            if matches!(transmit.link, LinkId::Client(_))
+                && let Some(gateway) =
+                    gateways.find(|&node| create_client_link(node) == transmit.link)
+            {
+                context.client_frames.push((gateway, transmit.frame));
+                continue;
+            }
             let receiver = self.links.iter().find(|(_, link)| **link == transmit.link);
             context
                 .messages
@@ -262,4 +273,12 @@ impl Process for ReplicaProcess {
     fn poll_timeout(&self) -> Option<MonotonicTime> {
         self.core.as_ref().map(Replica::poll_timeout)
     }
+}
+
+/// Returns the link of a gateway's requests in the client protocol.
+fn create_client_link(gateway: Node) -> LinkId {
+    LinkId::Client(ClientId {
+        connection: ConnectionId(u64::MAX),
+        key_hash: gateway.compute_key_hash(),
+    })
 }

@@ -158,6 +158,16 @@ impl Simulation {
                 .network
                 .send_datagram(self.event_loop.now, node, receiver, datagram);
         }
+        for (receiver, frame) in context.client_frames {
+            let mut frame = frame.to_vec();
+            if matches!(node, Node::Replica(index) if self.setup.byzantine_replicas.contains(&index))
+            {
+                // A document ends with its signature.
+                frame.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            }
+            let (now, network) = (self.event_loop.now, &mut self.event_loop.network);
+            network.send_client_frame(now, node, receiver, frame.into());
+        }
         for (receiver, message) in context.messages {
             // Lengths, not contents: ML-DSA signatures differ between runs.
             (self.event_loop.now.0, node, receiver, message.len()).hash(&mut self.trace_hasher);

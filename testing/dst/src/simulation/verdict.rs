@@ -154,7 +154,11 @@ impl Simulation {
         }
         let robot = self.rng.random_range(0..ROBOT_COUNT);
         self.submit_operation(Operation::ChangeRobot(robot, Action::Revoke))?;
-        self.wait_until_converged()
+        self.wait_until_converged()?;
+        self.wait_until(|simulation| {
+            let mut gateways = simulation.gateways.iter();
+            gateways.try_for_each(|gateway| gateway.check_zone_table(&simulation.operator.bundle))
+        })
     }
 
     fn wait_until(&mut self, check_condition: fn(&Self) -> Result<()>) -> Result<()> {

@@ -57,7 +57,7 @@ impl Download {
         let indexes = (0..self.payloads.len()).filter(|&index| self.payloads[index].is_empty());
         self.pending_mask = indexes.take(WINDOW_SIZE).map(|index| 1 << index).sum();
         match self.pending_mask {
-            0 => Selection::Probe,
+            0 => Selection::Nothing,
             mask => Selection::Missing {
                 object_id: self.object_id,
                 mask,

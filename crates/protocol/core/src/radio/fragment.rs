@@ -4,7 +4,8 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
-use super::{DATAGRAM_SIZE_MAX, FRAGMENT_TYPE};
+use super::DATAGRAM_SIZE_MAX;
+use crate::DatagramType;
 use crate::codec::{create_data_error, encode_into};
 
 /// Format version, type, request ID, object ID, index and count.
@@ -25,10 +26,10 @@ pub type FragmentMask = u128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Selection {
     /// None, so that the reply is one small datagram.
-    Probe,
+    Nothing,
     /// Every fragment of the newest object.
     All,
-    /// Some fragments of one object. A gateway that no longer has it answers as for a probe.
+    /// Some fragments of one object. A gateway that no longer has it answers as for `Nothing`.
     Missing {
         /// The object.
         object_id: ObjectId,
@@ -110,12 +111,12 @@ pub fn encode_fragments(
             object_id: selected_id,
             mask,
         } if selected_id == object_id => mask,
-        Selection::Missing { .. } | Selection::Probe => 0,
+        Selection::Missing { .. } | Selection::Nothing => 0,
     };
     for (index, payload) in (0..count).zip(object.chunks(FRAGMENT_PAYLOAD_SIZE)) {
         if mask >> index & 1 == 1 {
             encode_into(
-                &(FRAGMENT_TYPE, request_id, object_id, index, count),
+                &(DatagramType::Fragment, request_id, object_id, index, count),
                 output,
             );
             output.extend_from_slice(payload);

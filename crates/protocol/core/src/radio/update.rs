@@ -18,12 +18,6 @@ pub const HEADER_COUNT_MAX: usize = 512;
 /// The most bytes of headers before the newest one, which leaves room in an object for the largest
 /// certificate.
 const OLDER_HEADERS_SIZE_MAX: usize = 64 * 1024;
-/// The bytes of contacts' grants whose proofs are complete. A robot of version 0.3.0 decodes only those.
-const COMPLETE_GRANTS_SIZE: usize = 32 * 1024;
-/// Precedes a contact's grant with a complete proof.
-const COMPLETE_GRANT_TYPE: u8 = 1;
-/// Precedes a contact's grant whose proof omits the siblings that [`find_shared_siblings`] returns.
-const TRUNCATED_GRANT_TYPE: u8 = 2;
 
 /// Identifies an attestation in a request. A collision delays a renewal but cannot forge one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,15 +89,10 @@ pub fn decode_lease_object(object: &[u8]) -> Result<(LeaseUpdate, Vec<Membership
         fn deserialize_reader<R: borsh::io::Read>(reader: &mut R) -> borsh::io::Result<Self> {
             let mut grants = Vec::new();
             while grants.len() < CONTACT_GRANT_COUNT_MAX
-                && let Ok((
-                    type_byte @ (COMPLETE_GRANT_TYPE | TRUNCATED_GRANT_TYPE),
-                    mut membership,
-                )) = <(u8, Membership)>::deserialize_reader(reader)
+                && let Ok(mut membership) = Membership::deserialize_reader(reader)
             {
-                if type_byte == TRUNCATED_GRANT_TYPE {
-                    let shared_siblings = find_shared_siblings(&grants, membership.grant.index);
-                    membership.proof.siblings.extend_from_slice(shared_siblings);
-                }
+                let shared_siblings = find_shared_siblings(&grants, membership.grant.index);
+                membership.proof.siblings.extend_from_slice(shared_siblings);
                 grants.push(membership);
             }
             while reader.read(&mut [0; 256])? > 0 {}
@@ -119,21 +108,15 @@ pub fn decode_lease_object(object: &[u8]) -> Result<(LeaseUpdate, Vec<Membership
 }
 
 /// Appends `memberships`, which are all of one site version, to the encoded [`LeaseUpdate`] in
-/// `object`. Stops before the first that would exceed [`OBJECT_SIZE_MAX`](super::OBJECT_SIZE_MAX).
+/// `object`. Each proof omits the siblings that it shares with an earlier one. Stops
+/// before the first that would exceed [`OBJECT_SIZE_MAX`](super::OBJECT_SIZE_MAX).
 pub fn encode_contact_grants(memberships: &[Membership], object: &mut Vec<u8>) {
-    let truncation_offset = object.len() + COMPLETE_GRANTS_SIZE;
     for (index, mut membership) in memberships.iter().cloned().enumerate() {
         let offset = object.len();
-        let type_byte = if offset < truncation_offset {
-            COMPLETE_GRANT_TYPE
-        } else {
-            let shared_siblings =
-                find_shared_siblings(&memberships[..index], membership.grant.index);
-            let siblings = &mut membership.proof.siblings;
-            siblings.truncate(siblings.len().saturating_sub(shared_siblings.len()));
-            TRUNCATED_GRANT_TYPE
-        };
-        (type_byte, membership)
+        let shared_siblings = find_shared_siblings(&memberships[..index], membership.grant.index);
+        let siblings = &mut membership.proof.siblings;
+        siblings.truncate(siblings.len().saturating_sub(shared_siblings.len()));
+        membership
             .serialize(object)
             .expect("writing to a Vec cannot fail");
         if object.len() > super::OBJECT_SIZE_MAX {

@@ -3,44 +3,52 @@
 use alloc::vec::Vec;
 use core::net::IpAddr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-use super::{DELIVERY_TYPE, EncodedItems, RelayTimestamp, SessionReply, SessionRequest, Welcome};
+use super::{
+    DELIVERY_TYPE, DeliveryItem, ForwardingTag, RelayTimestamp, SessionReply, SessionRequest,
+    TaggedProofSet, Welcome,
+};
 use crate::codec::{self, DecodeError};
 use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
-use crate::{Digest, Statement};
+use crate::{DatagramType, Digest, Statement};
 
-const REQUEST_TYPE: u8 = 0x01;
-const REPLY_TYPE: u8 = 0x45;
 /// HMAC-SHA-256 truncated to 96 bits. A guess can only be tested by sending it.
 const TAG_SIZE: usize = 12;
 
 pub(super) type SessionTag = [u8; TAG_SIZE];
 
-/// The largest encoded [`SessionReply`] in bytes, without a format version.
-pub(super) const REPLY_BODY_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 2 - TAG_SIZE;
+/// Precedes a proof set under its tag. No datagram starts with it.
+const FORWARDING_DOMAIN: &[u8] = b"qlease/forwarded-proofs\0";
+
+/// A robot has at most eight gateways.
+const FORWARDING_TAG_COUNT_MAX: u8 = 7;
+
+/// The largest size of the items of a delivery. Its other fields take at most 5 bytes.
+const DELIVERY_ITEMS_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 2 - TAG_SIZE - 5;
 
 /// The largest encoded [`SessionRequest`] in bytes, without a format version.
 pub const REQUEST_BODY_SIZE_MAX: usize =
     DATAGRAM_SIZE_MAX - 2 - size_of::<SessionHeader>() - TAG_SIZE;
 
-/// Returns whether the type byte of `datagram` is that of a session request or reply.
-pub fn is_session_datagram(datagram: &[u8]) -> bool {
-    matches!(datagram.get(1), Some(&(REQUEST_TYPE | REPLY_TYPE)))
-}
-
 /// Decodes a robot's datagram. The caller passes it to [`SessionKey::verify_datagram`].
 pub fn decode_unverified_request(
     datagram: &[u8],
 ) -> Result<(SessionHeader, SessionRequest), DecodeError> {
-    decode_body(REQUEST_TYPE, datagram)
+    decode_body(DatagramType::SessionRequest, datagram)
 }
 
 /// Decodes a gateway's datagram. The caller passes it to [`SessionKey::verify_datagram`].
 pub fn decode_unverified_reply(datagram: &[u8]) -> Result<SessionReply, DecodeError> {
-    decode_body(REPLY_TYPE, datagram)
+    decode_body(DatagramType::SessionReply, datagram)
+}
+
+/// Returns the encoding of `proofs` in `datagram`, the sync from which they were decoded.
+pub fn find_forwarded_bytes<'a>(datagram: &'a [u8], proofs: &TaggedProofSet) -> &'a [u8] {
+    let end = datagram.len() - TAG_SIZE;
+    &datagram[end - borsh::object_length(proofs).expect("a decoded value has an encoding")..end]
 }
 
 /// Selects the session at a gateway.
@@ -53,7 +61,8 @@ impl SessionId {
     /// Reads only the session ID of `datagram`, or returns `None` if it is no session request.
     #[inline]
     pub fn from_request(datagram: &[u8]) -> Option<Self> {
-        let header = datagram.strip_prefix(&[codec::FORMAT_VERSION, REQUEST_TYPE])?;
+        let header =
+            datagram.strip_prefix(&[codec::FORMAT_VERSION, DatagramType::SessionRequest as u8])?;
         Some(Self(u64::from_le_bytes(*header.first_chunk()?)))
     }
 
@@ -118,13 +127,13 @@ impl SessionKey {
     /// Encodes a robot's datagram.
     pub fn encode_request(&self, header: SessionHeader, body: &SessionRequest) -> Vec<u8> {
         let mut datagram = Vec::with_capacity(256);
-        self.write_datagram(&(REQUEST_TYPE, header, body), &mut datagram);
+        self.write_datagram(&(DatagramType::SessionRequest, header, body), &mut datagram);
         datagram
     }
 
     /// Appends a gateway's datagram to `output`.
     pub fn encode_reply(&self, body: &SessionReply, output: &mut Vec<u8>) {
-        self.write_datagram(&(REPLY_TYPE, body), output);
+        self.write_datagram(&(DatagramType::SessionReply, body), output);
     }
 
     /// Does [`Self::encode_reply`] for a [`SessionReply::Delivery`] whose items are already encoded.
@@ -134,7 +143,10 @@ impl SessionKey {
         items: &EncodedItems,
         output: &mut Vec<u8>,
     ) {
-        self.write_datagram(&(REPLY_TYPE, DELIVERY_TYPE, echo, items), output);
+        self.write_datagram(
+            &(DatagramType::SessionReply, DELIVERY_TYPE, echo, items),
+            output,
+        );
     }
 
     /// Verifies the tag at the end of `datagram` in constant time.
@@ -142,6 +154,30 @@ impl SessionKey {
         datagram
             .split_last_chunk::<TAG_SIZE>()
             .is_some_and(|(content, tag)| self.verify_tag(content, tag))
+    }
+
+    /// Computes the tag with which this session's gateway accepts `encoded_set`, a
+    /// [`ProofSet`](super::ProofSet), from another gateway.
+    pub fn compute_forwarding_tag(&self, encoded_set: &[u8]) -> ForwardingTag {
+        let mac = self.mac.clone().chain_update(FORWARDING_DOMAIN);
+        let digest = mac.chain_update(encoded_set).finalize().into_bytes();
+        core::array::from_fn(|index| digest[index])
+    }
+
+    /// Returns whether `bytes`, an encoded [`TaggedProofSet`], have this session's tag.
+    pub fn verify_forwarded(&self, bytes: &[u8]) -> bool {
+        let parts = bytes
+            .split_first()
+            .filter(|(count, _)| **count <= FORWARDING_TAG_COUNT_MAX)
+            .and_then(|(&count, rest)| {
+                rest.split_at_checked(usize::from(count) * size_of::<ForwardingTag>())
+            });
+        parts.is_some_and(|(tags, encoded_set)| {
+            // Comparing whole words takes constant time.
+            let expected = u64::from_le_bytes(self.compute_forwarding_tag(encoded_set));
+            let mut tags = tags.as_chunks().0.iter();
+            tags.any(|&tag| u64::from_le_bytes(tag) == expected)
+        })
     }
 
     /// Computes the tag that shows that `welcome` comes with this key.
@@ -183,7 +219,54 @@ impl core::fmt::Debug for SessionKey {
     }
 }
 
-fn decode_body<T: BorshDeserialize>(expected_type: u8, datagram: &[u8]) -> Result<T, DecodeError> {
+/// The items of one [`Delivery`](super::Delivery) in encoded form.
+#[derive(Debug, Default)]
+pub struct EncodedItems {
+    count: u8,
+    bytes: Vec<u8>,
+}
+
+impl EncodedItems {
+    /// Appends `item` if the delivery then still fits a datagram, and returns whether it did.
+    #[must_use]
+    pub fn try_push(&mut self, item: &DeliveryItem) -> bool {
+        let initial_size = self.bytes.len();
+        let fits_datagram = self.count < u8::MAX
+            && item.serialize(&mut self.bytes).is_ok()
+            && self.bytes.len() <= DELIVERY_ITEMS_SIZE_MAX;
+        if fits_datagram {
+            self.count += 1;
+        } else {
+            self.bytes.truncate(initial_size);
+        }
+        fits_datagram
+    }
+
+    /// Returns the encoded items.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Removes all items, and keeps the memory that a usual delivery needs.
+    pub fn clear(&mut self) {
+        self.count = 0;
+        self.bytes.clear();
+        self.bytes.shrink_to(DELIVERY_ITEMS_SIZE_MAX / 2);
+    }
+}
+
+impl BorshSerialize for EncodedItems {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.count.serialize(writer)?;
+        writer.write_all(&self.bytes)
+    }
+}
+
+fn decode_body<T: BorshDeserialize>(
+    expected_type: DatagramType,
+    datagram: &[u8],
+) -> Result<T, DecodeError> {
     decode_typed(
         expected_type,
         &datagram[..datagram.len().saturating_sub(TAG_SIZE)],
@@ -191,13 +274,14 @@ fn decode_body<T: BorshDeserialize>(expected_type: u8, datagram: &[u8]) -> Resul
 }
 
 pub(super) fn decode_typed<T: BorshDeserialize>(
-    expected_type: u8,
+    expected_type: DatagramType,
     content: &[u8],
 ) -> Result<T, DecodeError> {
-    let (type_byte, body) = codec::decode::<(u8, T)>(content, DATAGRAM_SIZE_MAX - TAG_SIZE)?;
-    if type_byte != expected_type {
+    let (actual_type, body) =
+        codec::decode::<(DatagramType, T)>(content, DATAGRAM_SIZE_MAX - TAG_SIZE)?;
+    if actual_type != expected_type {
         return Err(DecodeError::Malformed(alloc::format!(
-            "datagram type is {type_byte:#04x}, expected {expected_type:#04x}"
+            "datagram type is {actual_type:?}, expected {expected_type:?}"
         )));
     }
     Ok(body)
@@ -217,11 +301,9 @@ mod tests {
             cookie: Cookie::default(),
             destination_hash: 4,
         };
-        let body = SessionRequest::KeepAlive {
-            needs_confirmation: true,
-        };
+        let body = SessionRequest::Sync(Default::default());
         let (request, mut reply) = (key.encode_request(header, &body), Vec::new());
-        key.encode_reply(&SessionReply::Confirmation, &mut reply);
+        key.encode_reply(&SessionReply::Delivery(Default::default()), &mut reply);
         assert_eq!(
             [&request[..], &request[..9], &reply].map(SessionId::from_request),
             [Some(key.get_id()), None, None]

@@ -11,15 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::envelope::{SessionTag, decode_typed};
 use crate::codec::{self, DecodeError};
 use crate::radio::DATAGRAM_SIZE_MAX;
-use crate::{RobotId, Statement};
-
-/// It is also the version of the session protocol: an incompatible change takes a new type byte.
-const HELLO_TYPE: u8 = 0x30;
-
-/// Returns whether the type byte of `datagram` is that of a [`Hello`] or a [`HandshakeReply`].
-pub fn is_handshake_datagram(datagram: &[u8]) -> bool {
-    matches!(datagram.get(1), Some(&(HELLO_TYPE | 0x70 | 0x71)))
-}
+use crate::{DatagramType, RobotId, Statement};
 
 /// Asks for a [`HandshakeReply::Welcome`] and a cookie.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,12 +27,12 @@ pub struct Hello {
 impl Hello {
     /// Encodes a datagram.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(HELLO_TYPE, self))
+        codec::encode(&(DatagramType::Hello, self))
     }
 
     /// Decodes a datagram.
     pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
-        decode_typed(HELLO_TYPE, datagram)
+        decode_typed(DatagramType::Hello, datagram)
     }
 }
 
@@ -57,12 +49,12 @@ pub enum HandshakeReply {
         ciphertext: Box<[u8; 768]>,
         /// The result of [`SessionKey::compute_welcome_tag`](super::SessionKey::compute_welcome_tag).
         tag: SessionTag,
-    } = 0x70,
+    } = DatagramType::Welcome as u8,
     /// The gateway lacks the session of a datagram, for example because the robot's key was replaced.
     UnknownSession {
         /// The result of [`SessionId::to_request_id`](super::SessionId::to_request_id).
         request_id: u32,
-    } = 0x71,
+    } = DatagramType::UnknownSession as u8,
 }
 
 impl HandshakeReply {

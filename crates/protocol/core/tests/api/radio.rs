@@ -64,7 +64,7 @@ fn selection_limits_the_fragments() {
         })
         .is_empty()
     );
-    assert!(select_indexes(Selection::Probe).is_empty());
+    assert!(select_indexes(Selection::Nothing).is_empty());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use qlease_agent::{GatewayResolver, ProbeError, probe_gateways};
-use qlease_core::discovery::is_discovery_request;
+use qlease_core::DatagramType;
 use qlease_fixtures::wait_until;
 use qlease_resolver::set_lookup_function;
 
@@ -84,7 +84,8 @@ fn lasting_silence_changes_the_source_ports_of_renewals_and_lookups() {
     let (mut sources, mut buffer) = ([BTreeSet::new(), BTreeSet::new()], [0; 1500]);
     wait_until("both sockets have a second port", || {
         while let Ok((size, source)) = gateway.recv_from(&mut buffer) {
-            sources[usize::from(is_discovery_request(&buffer[..size]))].insert(source);
+            let is_lookup = DatagramType::read(&buffer[..size]) == Some(DatagramType::LookUp);
+            sources[usize::from(is_lookup)].insert(source);
         }
         sources.iter().all(|sources| sources.len() > 1)
     });

@@ -13,16 +13,12 @@ use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
 use super::cache::GrantState;
-use super::{DistrustReason, KEY_PROOF_LIFETIME, MessageError, PeerHandle, PeerSet};
+use super::proof::{KEY_PROOF_LIFETIME, Nonce};
+use super::{DistrustReason, MessageError, PeerHandle, PeerSet};
 
 /// Length of the truncated HMAC-SHA-256: 128 bits, the strength of ML-KEM-512.
 const TAG_BYTES: usize = 16;
 type Tag = [u8; TAG_BYTES];
-
-/// 64 random bits. They need only differ from the robot's other nonces.
-type Nonce = [u8; 8];
-/// Batches share a nonce for this long, which bounds the nonces that a verification tries.
-const NONCE_REUSE_DURATION: Duration = Duration::from_millis(100);
 
 const MESSAGE_DOMAIN: &[u8] = b"qlease/message\0";
 
@@ -64,9 +60,15 @@ pub(super) struct IssuedNonces {
 }
 
 impl IssuedNonces {
-    pub(super) fn issue_nonce(&mut self, now: MonotonicTime, rng: &mut ChaCha20Rng) -> Nonce {
+    /// Returns the random bits of the nonce for the interval of true time with `interval_number`.
+    pub(super) fn issue_nonce(
+        &mut self,
+        now: MonotonicTime,
+        interval_number: u64,
+        rng: &mut ChaCha20Rng,
+    ) -> [u8; 4] {
         let newest = self.entries.front();
-        if newest.is_none_or(|&(created_at, _)| created_at + NONCE_REUSE_DURATION <= now) {
+        if newest.is_none_or(|&(_, (number, _))| number != interval_number) {
             let lifetime = if self.supports_challenges {
                 CHALLENGE_NONCE_LIFETIME
             } else {
@@ -74,9 +76,10 @@ impl IssuedNonces {
             };
             self.entries
                 .truncate(self.iter_unexpired(now, lifetime).count());
-            self.entries.push_front((now, rng.random()));
+            self.entries
+                .push_front((now, (interval_number, rng.random())));
         }
-        self.entries[0].1
+        self.entries[0].1.1
     }
 
     fn iter_unexpired(
@@ -120,7 +123,7 @@ impl ReplayWindow {
 }
 
 impl PeerSet {
-    pub(super) fn authenticate_message(
+    pub(crate) fn authenticate_message(
         &mut self,
         now: MonotonicTime,
         handle: PeerHandle,
@@ -146,14 +149,21 @@ impl PeerSet {
             .as_micros()
             .max(self.last_message_sequence.saturating_add(1));
         let sequence = self.last_message_sequence.to_le_bytes();
+        let (interval_number, nonce) = proof.stamp.get_nonce();
         let tag = key.compute_tag(
             &self.identity.key.get_key_hash(),
-            &[MESSAGE_DOMAIN, &proof.stamp.stamp.nonce, &sequence, payload],
+            &[
+                MESSAGE_DOMAIN,
+                &interval_number.to_le_bytes(),
+                &nonce,
+                &sequence,
+                payload,
+            ],
         );
         Ok(MessageAuthenticator::from_parts(sequence, &tag))
     }
 
-    pub(super) fn verify_message(
+    pub(crate) fn verify_message(
         &mut self,
         now: MonotonicTime,
         handle: PeerHandle,
@@ -174,7 +184,7 @@ impl PeerSet {
             .admit_message(now, nonce_time, u64::from_le_bytes(sequence))
     }
 
-    pub(super) fn verify_response(
+    pub(crate) fn verify_response(
         &self,
         now: MonotonicTime,
         handle: PeerHandle,
@@ -206,10 +216,16 @@ impl PeerSet {
         let (nonce_time, _) = self
             .nonces
             .iter_unexpired(now, nonce_lifetime)
-            .find(|(_, nonce)| {
+            .find(|(_, (interval_number, nonce))| {
                 key.verify_tag(
                     &own_key_hash,
-                    &[MESSAGE_DOMAIN, nonce, &sequence, payload],
+                    &[
+                        MESSAGE_DOMAIN,
+                        &interval_number.to_le_bytes(),
+                        nonce,
+                        &sequence,
+                        payload,
+                    ],
                     &tag,
                 )
             })

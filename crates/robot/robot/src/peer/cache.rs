@@ -13,9 +13,6 @@ use qlease_core::{Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion, ZoneS
 
 use super::key::PairKey;
 
-/// The default limit of the cache, at about 150 bytes a peer: the robot then fits 256 KiB.
-pub const CACHED_PEER_COUNT_MAX: usize = 1024;
-
 /// The cache grows by a 32nd, and by at least this many entries. Doubling would waste a third of it
 /// on average.
 const GROWTH_ENTRY_COUNT: usize = 32;
@@ -96,6 +93,8 @@ pub(super) struct PeerCache {
     entries: Vec<Entry>,
     /// Stores two bytes for each entry instead of its robot ID.
     by_robot_id: HashTable<EntryIndex>,
+    /// The low 16 bits of the index of each entry's latest grant, so that a search reads few cache lines.
+    index_hints: Vec<u16>,
     hasher: FixedState,
 }
 
@@ -106,6 +105,7 @@ impl PeerCache {
             certified_version: SiteVersion::default(),
             entries: Vec::new(),
             by_robot_id: HashTable::new(),
+            index_hints: Vec::new(),
             hasher: FixedState::with_seed(hash_seed),
         }
     }
@@ -122,6 +122,21 @@ impl PeerCache {
         let is_match = |&index: &EntryIndex| self[index].robot_id == *robot_id;
         let hash = self.hasher.hash_one(robot_id);
         self.by_robot_id.find(hash, is_match).copied()
+    }
+
+    /// Finds the entry whose verified grant has `index`.
+    pub(super) fn find_granted_entry(&self, index: GrantIndex) -> Option<&Entry> {
+        let entries = self.index_hints.iter().zip(&self.entries);
+        let mut candidates = entries
+            .filter(|(hint, _)| **hint == index.0 as u16)
+            .map(|(_, entry)| entry);
+        candidates.find(|entry| entry.grant.get_index() == Some(index))
+    }
+
+    pub(super) fn set_grant(&mut self, entry: EntryIndex, grant: GrantState) {
+        self.index_hints[usize::from(entry.0)] =
+            grant.get_index().map_or(0, |index| index.0 as u16);
+        self[entry].grant = grant;
     }
 
     /// Finds the entry of `robot_id` and protects it from eviction.
@@ -159,10 +174,12 @@ impl PeerCache {
         } else {
             let index = EntryIndex(entry_count.try_into().ok()?);
             if entry_count == self.entries.capacity() {
-                self.entries
-                    .reserve_exact(GROWTH_ENTRY_COUNT.max(entry_count / 32));
+                let growth = GROWTH_ENTRY_COUNT.max(entry_count / 32);
+                self.entries.reserve_exact(growth);
+                self.index_hints.reserve_exact(growth);
             }
             self.entries.push(entry);
+            self.index_hints.push(u16::MAX);
             index
         };
         let hash_entry = |index: &EntryIndex| {

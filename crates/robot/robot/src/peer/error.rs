@@ -2,7 +2,8 @@
 
 use qlease_core::RobotId;
 
-use super::{CONTACT_COUNT_MAX, DistrustReason};
+use crate::config::CONTACT_COUNT_MAX;
+use crate::verdict::DistrustReason;
 
 /// Why a contact could not begin.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

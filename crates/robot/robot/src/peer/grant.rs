@@ -1,11 +1,11 @@
 //! Every way in which the cached grant of a peer changes (R10).
 
 use qlease_core::radio::Membership;
+use qlease_core::{GrantIndex, RobotId};
 
-use super::PeerEventKind;
 use super::cache::{GrantState, KeyState};
-use super::request::RequestState;
-use super::set::{PeerContext, PeerSet};
+use super::neighbour::RequestState;
+use super::{PeerContext, PeerEventKind, PeerSet};
 use crate::view::CertifiedChange;
 
 impl PeerSet {
@@ -24,12 +24,14 @@ impl PeerSet {
         };
         for neighbour in self.neighbours.iter_mut() {
             if is_dropped(neighbour.get_grant(&self.cache)) {
-                context.push_event(neighbour, PeerEventKind::GrantRemoved);
+                neighbour.push_event(context, PeerEventKind::GrantRemoved);
             } else if !neighbour.needs_grant(&self.cache) {
                 continue;
             }
             // The new version may have a grant for the peer.
-            neighbour.request = RequestState::READY;
+            if !neighbour.expire_request(&self.cache) {
+                neighbour.request = RequestState::READY;
+            }
         }
         if change.has_gap {
             for entry in self.cache.iter_mut() {
@@ -48,6 +50,17 @@ impl PeerSet {
                 entry.grant = GrantState::Removed;
             }
         }
+    }
+
+    /// Finds the robot whose verified grant has `index`.
+    pub(super) fn find_granted_robot(&self, index: GrantIndex) -> Option<RobotId> {
+        let mut neighbours = self.neighbours.iter();
+        let neighbour = neighbours
+            .find(|neighbour| neighbour.get_grant(&self.cache).get_index() == Some(index));
+        let robot_id = neighbour.map(|neighbour| &neighbour.robot_id);
+        robot_id
+            .or_else(|| Some(self.cache.find_granted_entry(index)?.get_robot_id()))
+            .cloned()
     }
 
     /// Caches `membership` if it holds under the robot's certificate. It comes with a lease, or in a
@@ -79,23 +92,32 @@ impl PeerSet {
                 neighbour.request = RequestState::READY;
             }
         }
-        cache[entry].grant = GrantState::Verified {
-            index: grant.index,
-            version_byte: grant.version as u8,
-            zones: grant.zones,
-            proven_in: membership.site_version,
-        };
+        cache.set_grant(
+            entry,
+            GrantState::Verified {
+                index: grant.index,
+                version_byte: grant.version as u8,
+                zones: grant.zones,
+                proven_in: membership.site_version,
+            },
+        );
         self.statistics.verified_grant_count += 1;
         let Some(neighbour) = neighbour else {
             return;
         };
         neighbour.entry = cache.pin_entry(&grant.robot);
+        // R12: a notice applies only under a grant of an earlier version.
+        for mailbox in &mut neighbour.mailboxes {
+            mailbox
+                .notice
+                .take_if(|notice| notice.site_version < membership.site_version);
+        }
         if let Some(gateway) = gateway {
             neighbour.finish_request(context, cache, gateway);
         }
-        neighbour.schedule_batches(context, cache, &mut self.timers);
+        neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
         if neighbour.get_zones(cache, context.now).is_ok() {
-            context.push_event(neighbour, PeerEventKind::Authenticated);
+            neighbour.push_event(context, PeerEventKind::Authenticated);
         }
     }
 }

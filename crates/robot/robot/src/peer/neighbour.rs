@@ -1,21 +1,32 @@
 //! A robot's state for one peer that it senses, or with which it has recently exchanged proofs.
 
+mod exchange;
+mod request;
+
 use alloc::boxed::Box;
 use core::time::Duration;
 
+use qlease_core::pose::{PairClock, PeerPose};
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{MonotonicTime, RobotId, WallTime, ZoneSet};
+use qlease_core::session::SYNC_PERIOD_MAX;
+use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime, ZoneSet};
 use smallvec::SmallVec;
 
+use self::exchange::Exchange;
+pub(super) use self::exchange::{KemKeys, OutboundMessage};
+pub(super) use self::request::RequestState;
 use super::application::ReplayWindow;
 use super::cache::{EntryIndex, GrantState, PeerCache};
-use super::exchange::Exchange;
+use super::context::PeerContext;
+use super::error::PeerError;
 use super::key::PairKey;
-use super::notice::Notice;
-use super::proof::FullStamp;
-use super::request::RequestState;
-use super::{DistrustReason, PeerError, PeerHandle};
+use super::proof::{FullStamp, KEY_PROOF_LIFETIME};
+use crate::event::Event;
+use crate::policy::REPAIR_MARGIN;
+use crate::verdict::{DistrustReason, PeerEvent, PeerEventKind, PeerHandle};
 
+/// Two robots notice the end of their contact at most this far apart.
+const CONTACT_END_SKEW: Duration = Duration::from_millis(200);
 /// A peer that announces a version byte up to this far below the cached one may have yet to renew.
 /// Label changes advance versions too, so its grant can also be almost 256 versions later.
 const GRANT_VERSION_LAG_MAX: u8 = 16;
@@ -33,28 +44,51 @@ pub enum Proximity {
 pub(super) struct Contact {
     pub(super) handle: PeerHandle,
     pub(super) proximity: Proximity,
-    /// Whether the contact began as approaching. Roaming gaps then slow the robot only by ending proofs,
-    /// so fresher ones are worth their airtime.
-    pub(super) is_early: bool,
+    pub(super) opened_at: MonotonicTime,
     /// Whether contact reports list it while it is near.
     pub(super) is_reported: bool,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Introduction {
+    pub(super) handle: PeerHandle,
+    pub(super) expiry: MonotonicTime,
+}
+
+/// A gateway's claim that a robot has no grant in `site_version` (R12).
+#[derive(Clone, Copy)]
+pub(super) struct Notice {
+    pub(super) site_version: SiteVersion,
+    /// An upper bound on the time of its arrival.
+    pub(super) received_at: WallTime,
 }
 
 pub(super) struct Neighbour {
     /// Present while the application senses the peer.
     pub(super) contact: Option<Contact>,
+    /// Present while a gateway introduces the peer.
+    pub(super) introduction: Option<Introduction>,
     /// The latest [`Mailbox::proof_deadline`]. It refers to the key hash of `entry` (R9).
     pub(super) proof_deadline: MonotonicTime,
     /// The pinned cache entry of `robot_id`.
     pub(super) entry: Option<EntryIndex>,
     pub(super) robot_id: RobotId,
     pub(super) request: RequestState,
+    /// From this time, a missing proof or grant is worth an extra sync.
+    pub(super) needed_at: MonotonicTime,
+    /// The peer's proofs up to this time belong to a contact that has ended, and get no reply.
+    pub(super) ended_at: MonotonicTime,
     pub(super) deferral_count: u8,
-    /// When the robot last sent its own proof through the gateway of its refreshes.
+    /// When the robot last sent its own proof to its primary gateway.
     pub(super) proof_sent_at: MonotonicTime,
-    /// Whether the next batch repeats that proof. It repairs a loss without a timeout or a frame.
+    /// Whether the next sync repeats that proof. It repairs a loss without a timeout or a frame.
     pub(super) repeats_proof: bool,
+    /// Whether a retransmission of the peer has counted as a miss. One peer cannot change the gateway.
+    pub(super) has_reported_miss: bool,
     pub(super) newest_proof: Option<ReceivedProof>,
+    /// The newest pose that a proof under the key of `entry` has covered (P6).
+    pub(super) pose: Option<PeerPose>,
+    pub(super) pair_clock: PairClock,
     /// By gateway index.
     pub(super) mailboxes: SmallVec<[Mailbox; 2]>,
     pub(super) messages: ReplayWindow,
@@ -69,8 +103,8 @@ pub(super) struct Neighbour {
 pub(super) struct ReceivedProof {
     pub(super) stamp: FullStamp,
     pub(super) deadline: MonotonicTime,
-    /// The gateway through which refreshes are expected, if the peer has a contact too.
-    pub(super) refresh_gateway: Option<usize>,
+    /// Whether the peer needs the robot's proofs.
+    pub(super) has_contact: bool,
 }
 
 /// What has passed between the robot and one peer through one gateway. A faulty gateway can disturb
@@ -112,6 +146,11 @@ impl Neighbour {
     pub(super) fn new(robot_id: &RobotId, cache: &mut PeerCache, gateway_count: usize) -> Self {
         Self {
             contact: None,
+            introduction: None,
+            needed_at: MonotonicTime::ZERO,
+            ended_at: MonotonicTime::ZERO,
+            pose: None,
+            pair_clock: PairClock::default(),
             proof_deadline: MonotonicTime::ZERO,
             entry: cache.pin_entry(robot_id),
             robot_id: robot_id.clone(),
@@ -119,12 +158,79 @@ impl Neighbour {
             deferral_count: 0,
             proof_sent_at: MonotonicTime::ZERO,
             repeats_proof: false,
+            has_reported_miss: false,
             newest_proof: None,
             mailboxes: SmallVec::from_iter((0..gateway_count).map(|_| Mailbox::default())),
             messages: ReplayWindow::default(),
             retained_until: MonotonicTime::ZERO,
             unverified_source: None,
         }
+    }
+
+    /// Returns whether the robot needs the peer's proofs.
+    pub(super) fn needs_proofs(&self) -> bool {
+        self.contact.is_some() || self.introduction.is_some()
+    }
+
+    /// Returns whether a scheduled sync at `now` has a proof for the peer.
+    pub(super) fn gets_refreshes(&self, now: MonotonicTime) -> bool {
+        self.needs_proofs()
+            || self.newest_proof.is_some_and(|proof| {
+                proof.has_contact
+                    && now + REPAIR_MARGIN < proof.deadline
+                    && self.ended_at + KEY_PROOF_LIFETIME < proof.deadline
+            })
+    }
+
+    #[inline]
+    pub(super) fn has_handle(&self, handle: PeerHandle) -> bool {
+        self.iter_handles().any(|own| own == handle)
+    }
+
+    /// Reports a change to the holder of each handle.
+    pub(super) fn push_event(&self, context: &mut PeerContext<'_>, kind: PeerEventKind) {
+        for handle in self.iter_handles() {
+            context
+                .outbox
+                .push_event(Event::Peer(PeerEvent { handle, kind }));
+        }
+    }
+
+    /// Prepares for a new contact or introduction, which needs a proof from `needed_at`.
+    pub(super) fn begin_need(&mut self, needed_at: MonotonicTime) {
+        if self.needs_proofs() {
+            self.needed_at = self.needed_at.min(needed_at);
+            return;
+        }
+        (self.needed_at, self.unverified_source) = (needed_at, None);
+        if let RequestState::Pending { .. } = self.request {
+            self.request = RequestState::READY;
+        }
+    }
+
+    /// Notes that a contact or an introduction has ended, within a period of the robot's last proof.
+    pub(super) fn record_contact_end(&mut self) {
+        self.ended_at = self.proof_sent_at + SYNC_PERIOD_MAX + CONTACT_END_SKEW;
+        self.repeats_proof = false;
+    }
+
+    pub(super) fn expire_introduction(&mut self, now: MonotonicTime) {
+        if self
+            .introduction
+            .take_if(|introduction| introduction.expiry <= now)
+            .is_some()
+        {
+            self.record_contact_end();
+        }
+    }
+
+    #[inline]
+    fn iter_handles(&self) -> impl Iterator<Item = PeerHandle> {
+        let introduced = self.introduction.map(|introduction| introduction.handle);
+        self.contact
+            .map(|contact| contact.handle)
+            .into_iter()
+            .chain(introduced)
     }
 
     #[inline]
@@ -196,5 +302,6 @@ impl Neighbour {
     pub(super) fn discard_proofs(&mut self) {
         (0..self.mailboxes.len()).for_each(|gateway| self.retract_proofs(gateway));
         (self.proof_deadline, self.newest_proof) = (MonotonicTime::ZERO, None);
+        (self.pose, self.pair_clock) = (None, PairClock::default());
     }
 }

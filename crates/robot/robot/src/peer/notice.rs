@@ -7,27 +7,19 @@ use core::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime};
 
-use super::PeerEventKind;
-use super::request::RequestState;
-use super::set::{PeerContext, PeerSet};
-use crate::Event;
+use super::neighbour::{Notice, RequestState};
+use super::{PeerContext, PeerEventKind, PeerSet};
+use crate::event::Event;
 
 /// A certificate that is issued this long after a true notice has at least that notice's version.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the notices of a gateway are ignored after a false one.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Copy)]
-pub(super) struct Notice {
-    site_version: SiteVersion,
-    /// An upper bound on the time of its arrival.
-    pub(super) received_at: WallTime,
-}
-
 /// The notices of one gateway.
 #[derive(Default)]
 pub(super) struct NoticeSource {
-    pub(super) acknowledged_version: SiteVersion,
+    acknowledged_version: SiteVersion,
     suspended_until: MonotonicTime,
     own_removal: Option<Notice>,
     /// When `own_removal` was last set.
@@ -80,6 +72,14 @@ impl PeerSet {
         self.notice_sources[gateway].own_removal.is_some()
     }
 
+    /// Returns the version up to which a sync acknowledges the notices of `gateway`.
+    pub(crate) fn get_notice_version(&self, gateway: usize) -> SiteVersion {
+        let source = self.notice_sources.get(gateway);
+        source
+            .map(|source| source.acknowledged_version)
+            .unwrap_or_default()
+    }
+
     pub(super) fn handle_notice(
         &mut self,
         context: &mut PeerContext<'_>,
@@ -90,7 +90,7 @@ impl PeerSet {
         // A suspended gateway may still confirm this robot's removal, which ends the requests through it.
         let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
         let source = &mut self.notice_sources[gateway];
-        // A revoked robot gets its own notice in reply to every batch, whatever else was lost.
+        // A revoked robot gets its own notice in reply to every sync, whatever else was lost.
         if *robot_id != self.identity.robot_id {
             source.acknowledged_version = source.acknowledged_version.max(site_version);
         }
@@ -125,7 +125,7 @@ impl PeerSet {
             return;
         }
         // A notice can overtake the delivery with the peer's first proof.
-        let (cache, gateway_count) = (&mut self.cache, self.timers.len());
+        let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
         if let Ok(neighbour) =
             self.neighbours
                 .retain_unverified(cache, context.now, robot_id, gateway, gateway_count)
@@ -137,7 +137,7 @@ impl PeerSet {
         {
             let was_trusted = neighbour.get_zones(&self.cache, context.now).is_ok();
             if was_trusted {
-                context.push_event(neighbour, PeerEventKind::GrantRemoved);
+                neighbour.push_event(context, PeerEventKind::GrantRemoved);
             }
             neighbour.mailboxes[gateway].notice = Some(notice);
             neighbour.retract_proofs(gateway);
@@ -153,7 +153,7 @@ impl PeerSet {
             } else {
                 RequestState::READY
             };
-            neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+            neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
         }
     }
 

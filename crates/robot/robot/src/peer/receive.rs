@@ -1,18 +1,23 @@
 //! Key proofs and key exchange messages that a gateway delivers.
 
+use core::time::Duration;
+
 use qlease_core::lease::compute_deadline;
-use qlease_core::session::{DeliveryItem, ExchangeMessage, KeyProof, ProofKind, ProofStamp};
+use qlease_core::session::{
+    DeliveredProof, DeliveryItem, ExchangeMessage, KeyProof, PeerName, ProofKind, SYNC_PERIOD_MAX,
+};
 use qlease_core::{MonotonicTime, RobotId};
 
 use super::cache::{KeyState, PeerCache};
-use super::neighbour::{AnswerKey, Neighbour, ReceivedProof};
-use super::proof::FullStamp;
-use super::request::RequestState;
-use super::set::{PeerContext, PeerSet};
+use super::neighbour::{AnswerKey, Neighbour, ReceivedProof, RequestState};
+use super::proof::{FullStamp, KEY_PROOF_LIFETIME};
 use super::table::NeighbourTable;
-use super::{KEY_PROOF_LIFETIME, PeerError, PeerEventKind};
-use crate::traffic::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL, REFRESH_AGE};
+use super::{PeerContext, PeerError, PeerEventKind, PeerSet};
+use crate::policy::{ANSWER_INTERVAL, EXCHANGE_INTERVAL};
 
+/// One gateway can test 1,000 tags a second. At 10,000 robots, one forgery then takes 58,000 years.
+const TAG_FAILURE_COST: Duration = Duration::from_millis(1);
+const TAG_FAILURE_BURST: Duration = Duration::from_secs(1);
 /// Peers without a contact or a verified proof for which one gateway can make the robot keep state,
 /// at about 2 KiB each.
 const UNVERIFIED_PEER_COUNT_MAX: usize = 32;
@@ -26,9 +31,7 @@ impl PeerSet {
         item: DeliveryItem,
     ) {
         let result = match item {
-            DeliveryItem::Proof { peer, stamp, proof } => {
-                self.handle_proof(context, gateway, &peer, stamp, proof)
-            }
+            DeliveryItem::Proof(proof) => self.handle_proof(context, gateway, proof),
             DeliveryItem::Exchange { peer, message } => {
                 self.handle_exchange(context, gateway, &peer, Some(&message))
             }
@@ -38,7 +41,13 @@ impl PeerSet {
             DeliveryItem::Removed { peer, site_version } => {
                 return self.handle_notice(context, gateway, &peer, site_version);
             }
-            DeliveryItem::ChainValues { .. } => return,
+            DeliveryItem::Introductions(indexes) => {
+                return self.handle_introductions(context, gateway, &indexes);
+            }
+            DeliveryItem::Summary(_)
+            | DeliveryItem::Refusal(_)
+            | DeliveryItem::ChainValues { .. }
+            | DeliveryItem::Schedule(_) => return,
         };
         self.statistics.dropped_datagram_count += u64::from(result.is_err());
     }
@@ -47,17 +56,36 @@ impl PeerSet {
         &mut self,
         context: &mut PeerContext<'_>,
         gateway: usize,
-        peer: &RobotId,
-        stamp: ProofStamp,
-        proof: KeyProof,
+        delivered: DeliveredProof,
     ) -> Result<(), PeerError> {
+        let DeliveredProof {
+            peer,
+            stamp,
+            pose,
+            proof,
+        } = delivered;
         let now = context.now;
         let latest_now = context.time_bounds.ok_or(PeerError::StaleProof)?.latest;
-        let stamp = FullStamp::expand_time(stamp, latest_now);
+        let stamp = FullStamp::expand_time(stamp, pose, latest_now);
         // R9: the deadline depends on the proof's time, and not on its arrival.
         let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
             .map_err(|_| PeerError::StaleProof)?;
+        let peer = &match peer {
+            PeerName::Id(robot_id) => robot_id,
+            PeerName::Index(index) => {
+                let Some(robot_id) = self.find_granted_robot(index) else {
+                    let due_at = (proof.kind != ProofKind::Refresh).then_some(now);
+                    self.extra_syncs[gateway].push_lookup(index, due_at);
+                    return Ok(());
+                };
+                robot_id
+            }
+        };
+        if now < self.tag_failures[gateway].get_ready_time(TAG_FAILURE_BURST) {
+            return Err(PeerError::RateLimited);
+        }
         let Some(key) = self.find_proof_key(gateway, peer, stamp, proof) else {
+            self.tag_failures[gateway].charge_cost(now, TAG_FAILURE_COST);
             let needs_exchange = match proof.kind {
                 ProofKind::Request | ProofKind::Retransmission => true,
                 // The peer may use a candidate whose ciphertext was lost. While the robot holds any
@@ -73,7 +101,7 @@ impl PeerSet {
             }
             return Err(PeerError::InvalidTag);
         };
-        let (cache, gateway_count) = (&mut self.cache, self.timers.len());
+        let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
         let (neighbour, _) = self
             .neighbours
             .find_or_insert(peer, || Neighbour::new(peer, cache, gateway_count));
@@ -87,24 +115,23 @@ impl PeerSet {
         if mailbox.notice.is_some() || stamp.get_time() <= mailbox.proof_time {
             return Err(PeerError::StaleProof);
         }
-        // A peer gains no weight by sending more often than a correct one.
-        let is_spaced = mailbox.proof_time + REFRESH_AGE.minimum <= stamp.get_time();
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);
         self.statistics.key_exchange_count += u64::from(is_paired && key == AnswerKey::Candidate);
-        match (proof.kind, neighbour.request) {
-            // A gateway can make proofs under a candidate key.
-            _ if !is_paired || neighbour.contact.is_none() => {}
-            (ProofKind::Request | ProofKind::Refresh, _) if is_spaced => {
-                context.traffic.record_peer_choice(gateway)
-            }
-            // A pending request records its own outcome.
-            (ProofKind::Retransmission, RequestState::Idle { .. }) => {
-                context.traffic.record_peer_retransmission(now, gateway)
-            }
-            _ => {}
+        // The peer has missed the proofs that the robot sent to its primary gateway. A gateway can make
+        // proofs under a candidate key, and a pending request records its own outcome.
+        let primary = context.traffic.get_primary();
+        if is_paired
+            && proof.kind == ProofKind::Retransmission
+            && gateway != primary
+            && !context.traffic.is_suspected(gateway)
+            && now < neighbour.proof_sent_at + 2 * SYNC_PERIOD_MAX
+            && matches!(neighbour.request, RequestState::Idle { .. })
+            && !core::mem::replace(&mut neighbour.has_reported_miss, true)
+        {
+            context.traffic.record_miss(primary);
         }
         let mut result = Ok(());
-        if neighbour.needs_answer(proof.kind, gateway) {
+        if neighbour.needs_answer(now, proof.kind, gateway) {
             let mailbox = &mut neighbour.mailboxes[gateway];
             result = mailbox.charge_reply(now, ANSWER_INTERVAL);
             mailbox.due_answer = mailbox.due_answer.or(result.is_ok().then_some(key));
@@ -113,11 +140,19 @@ impl PeerSet {
             let received = ReceivedProof {
                 stamp,
                 deadline,
-                refresh_gateway: proof.has_contact.then_some(gateway),
+                has_contact: proof.has_contact,
             };
+            let clock = &mut self.pose_clock;
+            let pose = pose.and_then(|pose| {
+                neighbour
+                    .pair_clock
+                    .handle_pose(clock, now, &pose, proof.echo)
+            });
+            let poses = neighbour.pose.into_iter().chain(pose);
+            neighbour.pose = poses.max_by_key(|pose| pose.earliest_time);
             neighbour.accept_proof(context, cache, gateway, received);
         }
-        neighbour.schedule_batches(context, cache, &mut self.timers);
+        neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
         result
     }
 
@@ -129,7 +164,7 @@ impl PeerSet {
         stamp: FullStamp,
         proof: KeyProof,
     ) -> Option<AnswerKey> {
-        let is_valid = |key| stamp.verify_proof(key, &self.identity, proof);
+        let is_valid = |key| stamp.verify_proof(key, &self.identity.owner, &proof);
         let neighbour = self.neighbours.find_neighbour(peer);
         let entry = neighbour.map_or_else(|| self.cache.find_entry(peer), |known| known.entry);
         let pair_key = entry.and_then(|entry| self.cache[entry].key.get_pair_key());
@@ -148,12 +183,12 @@ impl PeerSet {
         peer: &RobotId,
         message: Option<&ExchangeMessage>,
     ) -> Result<(), PeerError> {
-        let (now, cache, gateway_count) = (context.now, &mut self.cache, self.timers.len());
+        let (now, cache, gateway_count) = (context.now, &mut self.cache, self.extra_syncs.len());
         let neighbour =
             self.neighbours
                 .retain_unverified(cache, now, peer, gateway, gateway_count)?;
         neighbour.mailboxes[gateway].charge_reply(now, EXCHANGE_INTERVAL)?;
-        let window = now..now + context.traffic.compute_batch_spacing(gateway);
+        let window = now..now + context.traffic.compute_sync_spacing(gateway);
         let reply = match message {
             Some(message) => {
                 let keys = self.identity.get_kem_keys();
@@ -168,9 +203,9 @@ impl PeerSet {
             neighbour.defer_request(now + context.traffic.compute_request_timeout(gateway, 0));
         }
         if let Some(reply) = reply {
-            self.timers[gateway].push_reply(neighbour.create_exchange_item(cache, reply));
+            self.extra_syncs[gateway].push_reply(neighbour.create_exchange_item(cache, reply));
         }
-        neighbour.schedule_batches(context, cache, &mut self.timers);
+        neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
         Ok(())
     }
 }
@@ -240,9 +275,9 @@ impl Neighbour {
         }
         self.finish_request(context, cache, gateway);
         if was_trusted {
-            context.push_event(self, PeerEventKind::Renewed);
+            self.push_event(context, PeerEventKind::Renewed);
         } else if self.get_zones(cache, context.now).is_ok() {
-            context.push_event(self, PeerEventKind::Authenticated);
+            self.push_event(context, PeerEventKind::Authenticated);
         }
     }
 }

@@ -1,46 +1,63 @@
-//! Collects what is due for all neighbours into one batch for a gateway.
+//! Collects the key proofs and key exchange steps of a sync, and decides when they need an extra one.
 
 use alloc::vec::Vec;
-use core::time::Duration;
 
-use qlease_core::session::{BatchContent, BatchItem, ProofKind, ProofStamp};
-use qlease_core::{MonotonicTime, SiteVersion};
+use qlease_core::session::{PeerName, ProofItem, ProofKind, ProofSet, SyncItem};
+use qlease_core::{GrantIndex, MonotonicTime};
 
 use super::cache::PeerCache;
-use super::exchange::OutboundMessage;
-use super::neighbour::{AnswerKey, Neighbour};
+use super::neighbour::{AnswerKey, Neighbour, OutboundMessage, RequestState};
 use super::proof::FullStamp;
-use super::request::RequestState;
-use super::set::{PeerContext, PeerSet};
-use crate::traffic::policy::REFRESH_AGE;
+use super::{PeerContext, PeerSet};
 
-/// The items for one gateway. They may need several datagrams.
-pub(crate) struct OutboundBatch {
-    pub(crate) gateway: usize,
-    pub(crate) notice_version: SiteVersion,
-    pub(crate) stamp: ProofStamp,
-    pub(crate) items: Vec<BatchItem>,
+/// The most grants that one sync looks up.
+const LOOKUP_COUNT_MAX: usize = 32;
+
+/// Which peers get a proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ProofScope {
+    /// Those for which a request or an answer is due.
+    Urgent,
+    /// Also all that get refreshes.
+    All,
 }
 
-/// When the next batch leaves for one gateway.
+/// The peers' part of a sync. It may need several datagrams.
 #[derive(Default)]
-pub(super) struct BatchTimer {
-    /// No later than the time at which some neighbour needs a batch.
-    due_at: MonotonicTime,
-    /// The end of the spacing after the previous batch.
-    not_before: MonotonicTime,
-    /// Replies in key exchanges. Each fills a datagram, so they ignore the spacing.
-    replies: Vec<BatchItem>,
+pub(crate) struct OutboundProofs {
+    pub(crate) items: Vec<SyncItem>,
+    /// Its `sequence` is its time, and the caller sets `is_primary`.
+    pub(crate) set: Option<ProofSet>,
 }
 
-impl BatchTimer {
-    pub(super) fn schedule_batch(&mut self, due_at: MonotonicTime) {
-        self.due_at = self.due_at.min(due_at);
+/// The next sync for one gateway that cannot wait for the schedule.
+#[derive(Default)]
+pub(super) struct ExtraSync {
+    /// No later than the time at which some neighbour needs it.
+    due_at: MonotonicTime,
+    /// The end of the spacing after the previous sync.
+    not_before: MonotonicTime,
+    items: Vec<SyncItem>,
+}
+
+impl ExtraSync {
+    /// Queues a reply in a key exchange. It fills a datagram, so it ignores the spacing.
+    pub(super) fn push_reply(&mut self, reply: SyncItem) {
+        self.items.push(reply);
+        (self.due_at, self.not_before) = Default::default();
     }
 
-    pub(super) fn push_reply(&mut self, reply: BatchItem) {
-        self.replies.push(reply);
-        (self.due_at, self.not_before) = Default::default();
+    /// Asks for the grant with `index`, at `due_at` or else in the next sync.
+    pub(super) fn push_lookup(&mut self, index: GrantIndex, due_at: Option<MonotonicTime>) {
+        let item = SyncItem::LookUp(index);
+        if self.items.len() < LOOKUP_COUNT_MAX && !self.items.contains(&item) {
+            self.items.push(item);
+        }
+        self.advance_due_time(due_at.unwrap_or(MonotonicTime::MAX));
+    }
+
+    fn advance_due_time(&mut self, due_at: MonotonicTime) {
+        self.due_at = self.due_at.min(due_at);
     }
 
     fn get_timeout(&self) -> MonotonicTime {
@@ -49,51 +66,91 @@ impl BatchTimer {
 }
 
 impl PeerSet {
-    /// Returns when [`Self::pop_batch`] is next due.
+    /// Returns when [`Self::pop_urgent_proofs`] is next due.
     #[inline]
     pub(crate) fn poll_timeout(&self) -> MonotonicTime {
-        let timeouts = self.timers.iter().map(BatchTimer::get_timeout);
+        let timeouts = self.extra_syncs.iter().map(ExtraSync::get_timeout);
         timeouts.fold(MonotonicTime::MAX, Ord::min)
     }
 
-    /// Returns the next batch that is due.
-    pub(crate) fn pop_batch(&mut self, context: &mut PeerContext<'_>) -> Option<OutboundBatch> {
+    /// Returns the content of the next extra sync that is due, with the index of its gateway.
+    pub(crate) fn pop_urgent_proofs(
+        &mut self,
+        context: &mut PeerContext<'_>,
+    ) -> Option<(usize, OutboundProofs)> {
         let now = context.now;
         while let Some(gateway) = self
-            .timers
+            .extra_syncs
             .iter()
-            .position(|timer| timer.get_timeout() <= now)
+            .position(|sync| sync.get_timeout() <= now)
         {
-            self.timers[gateway].due_at = MonotonicTime::MAX;
-            let mut items = core::mem::take(&mut self.timers[gateway].replies);
-            // The next lease restarts the timers.
-            let Some(bounds) = context.time_bounds.filter(|_| context.has_grant) else {
-                continue;
-            };
-            self.schedule_all(context);
-            if items.is_empty() && now < self.timers[gateway].due_at {
+            // The end of the outage restarts the timers.
+            if context.traffic.is_in_outage() {
+                self.extra_syncs[gateway].due_at = MonotonicTime::MAX;
                 continue;
             }
-            let nonce = self.nonces.issue_nonce(now, &mut self.rng);
-            let stamp = FullStamp::new(bounds.earliest, nonce, self.own_grant.version as u8);
-            self.collect_items(context, gateway, stamp, &mut items);
-            if !items.is_empty() {
-                self.timers[gateway].not_before =
-                    now + context.traffic.compute_batch_spacing(gateway);
-                return Some(OutboundBatch {
-                    gateway,
-                    notice_version: self.notice_sources[gateway].acknowledged_version,
-                    stamp: stamp.stamp,
-                    items,
-                });
+            let outbound = self.collect_proofs(context, gateway, ProofScope::Urgent);
+            if outbound.set.is_some() || !outbound.items.is_empty() {
+                return Some((gateway, outbound));
             }
         }
         None
     }
 
+    /// Returns what a sync to `gateway` has for the peers in `scope`.
+    pub(crate) fn collect_proofs(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        scope: ProofScope,
+    ) -> OutboundProofs {
+        let now = context.now;
+        let extra_sync = &mut self.extra_syncs[gateway];
+        extra_sync.due_at = MonotonicTime::MAX;
+        let mut items = core::mem::take(&mut extra_sync.items);
+        // The next lease restarts the timers.
+        let (Some(bounds), Some(membership)) = (
+            context.time_bounds.filter(|_| context.has_grant),
+            context.view.get_own_membership(),
+        ) else {
+            return OutboundProofs::default();
+        };
+        let sender = membership.grant.index;
+        let has_due_proof = |neighbour: &Neighbour| {
+            neighbour.mailboxes[gateway].due_answer.is_some()
+                || neighbour
+                    .plan_request(context, &self.cache)
+                    .is_some_and(|request| request.gateway == gateway && request.due_at <= now)
+        };
+        if scope == ProofScope::Urgent
+            && items.is_empty()
+            && !self.neighbours.iter().any(has_due_proof)
+        {
+            self.schedule_all(context);
+            return OutboundProofs::default();
+        }
+        let stamp = FullStamp::new(
+            bounds.earliest,
+            |interval_number| self.nonces.issue_nonce(now, interval_number, &mut self.rng),
+            self.own_grant.version as u8,
+            self.pose_clock.stamp_pose(now),
+        );
+        self.extra_syncs[gateway].not_before = now + context.traffic.compute_sync_spacing(gateway);
+        let proofs = self.create_proofs(context, gateway, scope, &stamp, &mut items);
+        let set = (scope == ProofScope::All || !proofs.is_empty()).then(|| ProofSet {
+            sender,
+            sequence: (stamp.get_time().as_micros() / 1000) as u32,
+            is_primary: false,
+            stamp: stamp.stamp,
+            pose: stamp.pose,
+            proofs,
+        });
+        OutboundProofs { items, set }
+    }
+
     pub(super) fn schedule_all(&mut self, context: &PeerContext<'_>) {
         for neighbour in self.neighbours.iter() {
-            neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+            neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
         }
     }
 
@@ -101,28 +158,28 @@ impl PeerSet {
     pub(crate) fn reschedule_requests(&mut self, context: &PeerContext<'_>) {
         for neighbour in self.neighbours.iter() {
             if matches!(neighbour.request, RequestState::Pending { .. }) {
-                neighbour.schedule_batches(context, &self.cache, &mut self.timers);
+                neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
             }
         }
     }
 
-    /// Makes the next timeout plan all batches again.
+    /// Makes the next timeout plan all extra syncs again.
     pub(crate) fn restart_timers(&mut self) {
-        for timer in &mut self.timers {
-            timer.schedule_batch(MonotonicTime::ZERO);
+        for extra_sync in &mut self.extra_syncs {
+            extra_sync.advance_due_time(MonotonicTime::ZERO);
         }
     }
 
-    fn collect_items(
+    /// Returns the proofs, and appends the requests of key exchanges to `items`.
+    fn create_proofs(
         &mut self,
         context: &mut PeerContext<'_>,
         gateway: usize,
-        stamp: FullStamp,
-        items: &mut Vec<BatchItem>,
-    ) {
+        scope: ProofScope,
+        stamp: &FullStamp,
+        items: &mut Vec<SyncItem>,
+    ) -> Vec<ProofItem> {
         let (now, cache) = (context.now, &self.cache);
-        let refresh_age = context.traffic.compute_refresh_age(gateway);
-        self.timers[gateway].due_at = MonotonicTime::MAX;
         // All gateways share the budget of key exchanges, so a better rank at another one goes first.
         let other_exchange = self
             .neighbours
@@ -136,12 +193,9 @@ impl PeerSet {
             .min();
         let mut neighbours = Vec::from_iter(self.neighbours.iter_mut());
         neighbours.sort_by_key(|neighbour| neighbour.rank_exchange(cache));
-        let mut yields_to = None;
+        let mut proofs = Vec::new();
         for neighbour in neighbours {
             let answer = neighbour.mailboxes[gateway].due_answer.take();
-            if answer.is_none() && neighbour.contact.is_none() {
-                continue;
-            }
             let pair_key = neighbour.get_pair_key(cache);
             let mut request = neighbour
                 .plan_request(context, cache)
@@ -152,17 +206,17 @@ impl PeerSet {
                     .is_some_and(|(rank, _)| other_rank < rank)
                 && request.take().is_some()
             {
-                yields_to = Some(other_gateway);
+                self.extra_syncs[other_gateway].advance_due_time(now);
             }
+            let is_usable = neighbour.mailboxes[gateway].notice.is_none();
             let kind = if let Some(request) = request {
                 Some(neighbour.start_request(context, request, pair_key.is_none()))
             } else if answer.is_some() {
                 Some(ProofKind::Answer)
             } else {
-                let is_due = (neighbour.repeats_proof
-                    || neighbour.proof_sent_at + refresh_age <= now)
-                    && neighbour.select_refresh_gateway(context, cache) == Some(gateway);
-                is_due.then_some(ProofKind::Refresh)
+                let is_due = neighbour.repeats_proof
+                    || scope == ProofScope::All && neighbour.gets_refreshes(now);
+                (is_due && is_usable && pair_key.is_some()).then_some(ProofKind::Refresh)
             };
             self.statistics.retransmission_count +=
                 u64::from(kind == Some(ProofKind::Retransmission));
@@ -172,14 +226,26 @@ impl PeerSet {
                 _ => pair_key.or_else(get_candidate),
             };
             if let (Some(kind), Some(key)) = (kind, key) {
-                let proof =
-                    stamp.create_proof(key, &self.identity, kind, neighbour.contact.is_some());
-                items.push(neighbour.create_item(cache, BatchContent::Proof(proof)));
+                let echo = stamp
+                    .pose
+                    .and_then(|_| neighbour.pair_clock.get_echo(&self.pose_clock, now));
+                let proof = stamp.create_proof(
+                    key,
+                    &self.identity.owner,
+                    kind,
+                    neighbour.needs_proofs(),
+                    echo,
+                );
                 // A faulty gateway can provoke answers, and then drop them or choose their key.
-                if kind != ProofKind::Answer
-                    || neighbour.select_gateway(context, None) == Some(gateway)
-                        && pair_key.is_none_or(|held| core::ptr::eq(held, key))
-                {
+                let is_reliable = kind != ProofKind::Answer
+                    || gateway == context.traffic.get_primary()
+                        && pair_key.is_none_or(|held| core::ptr::eq(held, key));
+                proofs.push(ProofItem {
+                    peer: neighbour.get_name(cache),
+                    needs_grant: neighbour.needs_grant(cache),
+                    proof,
+                });
+                if is_reliable {
                     neighbour.proof_sent_at = now;
                     neighbour.repeats_proof = kind != ProofKind::Refresh;
                 }
@@ -187,37 +253,27 @@ impl PeerSet {
                 let message = neighbour.request_exchange(cache, gateway);
                 items.push(neighbour.create_exchange_item(cache, message));
             }
-            neighbour.schedule_batches(context, cache, &mut self.timers);
+            neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
         }
-        if let Some(other_gateway) = yields_to {
-            let other_timeout = self.timers[other_gateway].get_timeout();
-            self.timers[gateway].not_before = other_timeout.max(now + Duration::from_millis(1));
-        }
+        proofs
     }
 }
 
 impl Neighbour {
-    /// Advances `timers` to this neighbour's next answer, request and refresh.
-    pub(super) fn schedule_batches(
+    /// Advances `extra_syncs` to this neighbour's next answer and request.
+    pub(super) fn schedule_syncs(
         &self,
         context: &PeerContext<'_>,
         cache: &PeerCache,
-        timers: &mut [BatchTimer],
+        extra_syncs: &mut [ExtraSync],
     ) {
-        for (mailbox, timer) in self.mailboxes.iter().zip(&mut *timers) {
+        for (mailbox, extra_sync) in self.mailboxes.iter().zip(&mut *extra_syncs) {
             if mailbox.due_answer.is_some() {
-                timer.schedule_batch(context.now);
+                extra_sync.advance_due_time(context.now);
             }
         }
         if let Some(request) = self.plan_request(context, cache) {
-            timers[request.gateway].schedule_batch(request.due_at);
-        }
-        if let Some(gateway) = self.select_refresh_gateway(context, cache) {
-            let mut age_max = REFRESH_AGE.maximum;
-            if self.contact.is_some_and(|contact| contact.is_early) {
-                age_max = age_max.min(2 * context.traffic.compute_refresh_age(gateway));
-            }
-            timers[gateway].schedule_batch(self.proof_sent_at + age_max);
+            extra_syncs[request.gateway].advance_due_time(request.due_at);
         }
     }
 
@@ -225,26 +281,16 @@ impl Neighbour {
         &self,
         cache: &PeerCache,
         message: OutboundMessage,
-    ) -> BatchItem {
-        self.create_item(cache, BatchContent::Exchange(message))
-    }
-
-    fn create_item(&self, cache: &PeerCache, content: BatchContent) -> BatchItem {
-        BatchItem {
+    ) -> SyncItem {
+        SyncItem::Exchange {
             peer: self.robot_id.clone(),
             needs_grant: self.needs_grant(cache),
-            content,
+            message,
         }
     }
 
-    /// Returns `None` if the peer gets no refreshes.
-    fn select_refresh_gateway(
-        &self,
-        context: &PeerContext<'_>,
-        cache: &PeerCache,
-    ) -> Option<usize> {
-        self.contact?;
-        self.get_pair_key(cache)?;
-        self.select_gateway(context, None)
+    fn get_name(&self, cache: &PeerCache) -> PeerName {
+        let index = self.get_grant(cache).get_index();
+        index.map_or_else(|| PeerName::Id(self.robot_id.clone()), PeerName::Index)
     }
 }

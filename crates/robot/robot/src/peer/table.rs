@@ -6,19 +6,13 @@ use core::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use qlease_core::{MonotonicTime, RobotId};
 
-use super::KEY_PROOF_LIFETIME;
 use super::cache::PeerCache;
 use super::neighbour::{Contact, Neighbour};
-
-/// Simultaneous contacts: 25 times the usual number of neighbours.
-pub const CONTACT_COUNT_MAX: usize = 256;
+use super::proof::KEY_PROOF_LIFETIME;
+use crate::verdict::PeerHandle;
 
 /// The bits of a handle that hold the slot index.
 const SLOT_BIT_COUNT: u32 = 20;
-
-/// Identifies one contact. A handle is never reused, so that of an ended contact stays untrusted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PeerHandle(u64);
 
 impl PeerHandle {
     #[inline]
@@ -40,12 +34,12 @@ impl NeighbourTable {
     #[inline]
     pub(super) fn get(&self, handle: PeerHandle) -> Option<&Neighbour> {
         let neighbour = self.slots.get(handle.get_slot_index())?.as_ref()?;
-        (neighbour.contact?.handle == handle).then_some(neighbour)
+        neighbour.has_handle(handle).then_some(neighbour)
     }
 
     pub(super) fn get_mut(&mut self, handle: PeerHandle) -> Option<&mut Neighbour> {
         let neighbour = self.slots.get_mut(handle.get_slot_index())?.as_mut()?;
-        (neighbour.contact?.handle == handle).then_some(neighbour)
+        neighbour.has_handle(handle).then_some(neighbour)
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = &Neighbour> {
@@ -95,7 +89,8 @@ impl NeighbourTable {
     /// Discards expired neighbours and abandoned key exchanges.
     pub(super) fn discard_expired(&mut self, now: MonotonicTime, cache: &mut PeerCache) {
         let is_expired = |neighbour: &mut Neighbour| {
-            neighbour.contact.is_none() && neighbour.retained_until <= now
+            neighbour.expire_introduction(now);
+            !neighbour.needs_proofs() && neighbour.retained_until <= now
         };
         for slot in &mut self.slots {
             if let Some(entry) = slot.take_if(is_expired).and_then(|expired| expired.entry) {

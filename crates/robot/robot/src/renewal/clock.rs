@@ -3,10 +3,9 @@
 use core::time::Duration;
 
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
-use qlease_core::{ClockReading, MonotonicTime, Timing, WallTime};
+use qlease_core::{Backoff, ClockReading, MonotonicTime, Timing, WallTime};
 
-use crate::traffic::compute_backoff;
-use crate::transfer::Channel;
+use crate::channel::Channel;
 
 /// Apart from reported slew, the monotonic clock is assumed to lose at most one part in this many:
 /// 500 ppm.
@@ -107,7 +106,7 @@ impl QuorumClock {
         }
     }
 
-    pub(super) fn has_bound(&self) -> bool {
+    pub(crate) fn has_bound(&self) -> bool {
         self.bound.is_some()
     }
 
@@ -231,7 +230,8 @@ impl QuorumClock {
         let is_imprecise = duration > 2 * self.drift_allowance
             && self.compute_latest_time(now) > now.wall + self.drift_allowance;
         let (now, interval) = (now.monotonic, self.refresh_interval);
-        let repeat_delay = compute_backoff(REPEAT_DELAY_INITIAL, self.repeat_count, interval);
+        let repeat_delay =
+            Backoff::new(REPEAT_DELAY_INITIAL, interval).compute_delay(self.repeat_count);
         self.repeat_at = self.sample_refresh_time(now, channel, repeat_delay, repeat_delay / 4);
         // The first delay has a wider range, which spreads out a fleet that booted together.
         let mut jitter_max = interval / 4;

@@ -1,19 +1,19 @@
-//! When a robot renews: on its phase, before a short lease ends, and when a gateway gives it cause.
+//! When a robot syncs and renews.
 //!
-//! The phase never moves, so neither an outage nor a site change synchronizes the fleet.
+//! Renewals are scheduled one interval apart, and the syncs divide that interval evenly. The phase is
+//! random, so neither an outage nor a site change synchronizes the fleet. A gateway can advance it at
+//! a bounded rate, but never postpone it (P5).
 
 use core::time::Duration;
 
-use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
+use qlease_core::session::{SYNC_PERIOD_MAX, divide_renewal_interval};
 use qlease_core::timing::RENEWAL_BUDGET;
+use qlease_core::{Backoff, MonotonicTime};
 
+use crate::channel::Channel;
 use crate::event::Outbox;
-use crate::traffic::compute_backoff;
-use crate::traffic::policy::{
-    CHAIN_VALUE_INTERVAL, GAP_MARGIN, POLL_DELAY_INITIAL, RECOVERY_SPREAD,
-};
-use crate::transfer::Channel;
+use crate::policy::{POLL_DELAY_INITIAL, RECOVERY_SPREAD, SYNC_ADVANCE_DIVISOR, SYNC_DELAY_MAX};
 use crate::{ConservativeReason, Event};
 
 /// The most missed renewals that are reported after a suspend.
@@ -22,92 +22,92 @@ const MISSED_EVENT_COUNT_MAX: u64 = 32;
 #[derive(Debug)]
 pub(super) struct Schedule {
     interval: Duration,
-    next_scheduled_at: MonotonicTime,
-    /// When an additional renewal keeps [`GAP_MARGIN`].
-    margin_renewal_at: Option<MonotonicTime>,
+    next_renewal_at: MonotonicTime,
+    /// Not after `next_renewal_at`.
+    next_sync_at: MonotonicTime,
+    /// How long after `next_sync_at` the sync leaves.
+    sync_delay: Duration,
     /// The scheduled renewal that is due and not finished.
-    pending_scheduled_at: Option<MonotonicTime>,
-    /// At the latest when the lease has only the renewal budget left.
-    renewal_due_at: MonotonicTime,
-    short_lease_count: u32,
-    renewed_at: MonotonicTime,
+    pending_renewal_at: Option<MonotonicTime>,
+    /// When the robot needs another lease, whatever it costs.
+    lease_due_at: MonotonicTime,
+    short_lease_backoff: Backoff,
     valid_until: MonotonicTime,
     requested_renewals: TokenBucket,
+    advances: TokenBucket,
 }
 
 impl Schedule {
-    /// Creates a schedule with a random phase and an additional renewal at `now`.
-    pub(super) fn new(now: MonotonicTime, channel: &mut Channel, interval: Duration) -> Self {
-        Self {
+    /// Creates a schedule with an additional renewal at `now`.
+    pub(super) fn new(
+        now: MonotonicTime,
+        first_renewal_at: MonotonicTime,
+        interval: Duration,
+    ) -> Self {
+        let mut schedule = Self {
             interval,
-            next_scheduled_at: now + channel.sample_delay(interval),
-            margin_renewal_at: None,
-            pending_scheduled_at: None,
-            renewal_due_at: now,
-            short_lease_count: 0,
-            renewed_at: MonotonicTime::MAX,
+            next_renewal_at: first_renewal_at,
+            next_sync_at: now,
+            sync_delay: Duration::ZERO,
+            pending_renewal_at: None,
+            lease_due_at: now,
+            short_lease_backoff: Backoff::new(POLL_DELAY_INITIAL, interval),
             valid_until: MonotonicTime::ZERO,
             requested_renewals: TokenBucket::default(),
-        }
+            advances: TokenBucket::default(),
+        };
+        schedule.plan_sync(now, SYNC_PERIOD_MAX);
+        schedule
     }
 
-    pub(super) fn get_next_scheduled_time(&self) -> MonotonicTime {
-        self.next_scheduled_at
+    pub(super) fn get_next_renewal_time(&self) -> MonotonicTime {
+        self.next_renewal_at
     }
 
-    /// Returns when the next renewal of any kind is due.
-    pub(super) fn get_due_time(&self) -> MonotonicTime {
-        self.get_regular_due_time()
-            .min(self.margin_renewal_at.unwrap_or(MonotonicTime::MAX))
+    pub(super) fn get_next_sync_time(&self) -> MonotonicTime {
+        self.next_sync_at + self.sync_delay
     }
 
-    fn get_regular_due_time(&self) -> MonotonicTime {
-        self.next_scheduled_at.min(self.renewal_due_at)
+    /// Returns when the robot must have asked for a lease, with any fragments.
+    pub(super) fn get_lease_due_time(&self) -> MonotonicTime {
+        self.lease_due_at
     }
 
-    /// Returns whether chain values are useful. Just before a renewal they would leave it nothing to fetch.
-    pub(super) fn needs_chain_values(&self, now: MonotonicTime) -> bool {
-        self.renewed_at + CHAIN_VALUE_INTERVAL <= now
-            && now + RENEWAL_BUDGET < self.get_regular_due_time()
-    }
-
-    /// Plans an additional renewal for when the lease has [`GAP_MARGIN`] left, within the last quarter of
-    /// the interval. Chain values cancel it, unless a site change has ended the chains. So does a call
-    /// without `has_spare_airtime`, because these renewals concentrate the site's downloads.
-    pub(super) fn keep_gap_margin(&mut self, now: MonotonicTime, has_spare_airtime: bool) {
-        let earliest = self.next_scheduled_at - self.interval * 6 / 25;
-        let target = earliest.max(self.valid_until - GAP_MARGIN);
-        // An unanswered renewal is still being retried, so another one would gain nothing.
-        let is_needed = self.pending_scheduled_at.is_none()
-            && target < self.next_scheduled_at
-            && (earliest - 2 * RENEWAL_BUDGET..target).contains(&now);
-        self.margin_renewal_at = (is_needed && has_spare_airtime).then_some(target);
-    }
-
-    /// Makes the latest scheduled time up to `now` pending, and reports unfinished earlier ones.
-    pub(super) fn advance_phase(
+    /// Starts the sync that is due at `now`, and plans the next within `period_max`. A lease is due with
+    /// it if a renewal is scheduled, or if the held one would not outlast the next sync by `margin`.
+    pub(super) fn begin_sync(
         &mut self,
         now: MonotonicTime,
+        period_max: Duration,
+        margin: Duration,
         outbox: &mut Outbox,
         reason: ConservativeReason,
     ) {
-        if now < self.next_scheduled_at {
+        if now >= self.next_renewal_at {
+            self.advance_renewal(now, outbox, reason);
+            self.lease_due_at = now;
+        }
+        self.plan_sync(now, period_max);
+        let is_short = self.valid_until < self.next_sync_at + margin.max(RENEWAL_BUDGET);
+        if is_short && self.short_lease_backoff.get_failure_count() == 0 {
+            self.lease_due_at = now;
+        }
+    }
+
+    /// Delays the next sync, or advances all later syncs and renewals.
+    pub(super) fn shift_syncs(&mut self, now: MonotonicTime, shift_ms: i16) {
+        let shift = Duration::from_millis(shift_ms.unsigned_abs().into());
+        if shift_ms >= 0 {
+            self.sync_delay = shift.min(SYNC_DELAY_MAX);
             return;
         }
-        let interval_us = self.interval.as_micros() as u64;
-        let overdue_count = (now.0 - self.next_scheduled_at.0) / interval_us;
-        self.next_scheduled_at.0 +=
-            overdue_count.saturating_sub(MISSED_EVENT_COUNT_MAX) * interval_us;
-        for _ in 0..=overdue_count.min(MISSED_EVENT_COUNT_MAX) {
-            if let Some(scheduled_at) = self.pending_scheduled_at.replace(self.next_scheduled_at) {
-                outbox.push_event(Event::RenewalMissed {
-                    scheduled_at,
-                    reason,
-                });
-            }
-            self.next_scheduled_at += self.interval;
+        let advance = shift.min(self.next_sync_at.saturating_duration_since(now));
+        let [cost, capacity] = [advance, SYNC_PERIOD_MAX].map(|time| time * SYNC_ADVANCE_DIVISOR);
+        if !self.advances.try_charge_cost(now, cost, capacity) {
+            return;
         }
-        self.renewal_due_at = now;
+        self.next_sync_at = self.next_sync_at - advance;
+        self.next_renewal_at = self.next_renewal_at - advance;
     }
 
     /// Notes a verified certificate, with `valid_until` of `None` if it had already expired. Returns
@@ -118,29 +118,27 @@ impl Schedule {
         channel: &mut Channel,
         valid_until: Option<MonotonicTime>,
     ) -> Option<MonotonicTime> {
-        (self.renewed_at, self.valid_until) = (now, valid_until.unwrap_or(now));
-        self.margin_renewal_at = None;
+        self.valid_until = valid_until.unwrap_or(now);
         let ending_at = self.valid_until - RENEWAL_BUDGET;
-        let earliest =
-            now + compute_backoff(POLL_DELAY_INITIAL, self.short_lease_count, self.interval);
-        self.renewal_due_at = ending_at.max(earliest);
-        if self.renewal_due_at < self.next_scheduled_at {
+        let earliest = now + self.short_lease_backoff.get_delay();
+        self.lease_due_at = ending_at.max(earliest);
+        if self.lease_due_at < self.next_sync_at {
             // In a stall the whole site holds the same last lease, and must not renew all at once.
-            self.renewal_due_at =
+            self.lease_due_at =
                 earliest + channel.sample_delay(ending_at.saturating_duration_since(earliest));
         }
-        self.short_lease_count = if ending_at < now + self.interval / 4 {
-            self.short_lease_count.saturating_add(1)
+        if ending_at < now + self.interval / 4 {
+            self.short_lease_backoff.record_failure();
         } else {
-            0
-        };
-        valid_until.and_then(|_| self.pending_scheduled_at.take())
+            self.short_lease_backoff.reset();
+        }
+        valid_until.and_then(|_| self.pending_renewal_at.take())
     }
 
     /// Notes that the lease ends `loss` earlier on the monotonic clock.
     pub(super) fn shorten_lease(&mut self, loss: Duration) {
         self.valid_until = self.valid_until - loss;
-        self.renewal_due_at = self.renewal_due_at - loss;
+        self.lease_due_at = self.lease_due_at - loss;
     }
 
     /// Makes a renewal due soon, at most once in each interval with bursts of two. The delay is random,
@@ -150,9 +148,42 @@ impl Schedule {
             .requested_renewals
             .try_charge_cost(now, self.interval, 2 * self.interval)
         {
-            self.renewal_due_at = self
-                .renewal_due_at
-                .min(now + channel.sample_delay(RECOVERY_SPREAD));
+            let time = now + channel.sample_delay(RECOVERY_SPREAD);
+            self.lease_due_at = self.lease_due_at.min(time);
+        }
+    }
+
+    /// Selects the first time after `now` that is a whole number of periods before the next renewal.
+    fn plan_sync(&mut self, now: MonotonicTime, period_max: Duration) {
+        let period = divide_renewal_interval(self.interval, period_max);
+        // Rounding and lateness must not cause two syncs in a row.
+        let remaining = self
+            .next_renewal_at
+            .saturating_duration_since(now + period / 8);
+        let period_count = (remaining.as_micros() / period.as_micros()) as u32;
+        self.next_sync_at = self.next_renewal_at - period * period_count;
+        self.sync_delay = Duration::ZERO;
+    }
+
+    /// Makes the latest scheduled time up to `now` pending, and reports unfinished earlier ones.
+    fn advance_renewal(
+        &mut self,
+        now: MonotonicTime,
+        outbox: &mut Outbox,
+        reason: ConservativeReason,
+    ) {
+        let interval_us = self.interval.as_micros() as u64;
+        let overdue_count = (now.0 - self.next_renewal_at.0) / interval_us;
+        self.next_renewal_at.0 +=
+            overdue_count.saturating_sub(MISSED_EVENT_COUNT_MAX) * interval_us;
+        for _ in 0..=overdue_count.min(MISSED_EVENT_COUNT_MAX) {
+            if let Some(scheduled_at) = self.pending_renewal_at.replace(self.next_renewal_at) {
+                outbox.push_event(Event::RenewalMissed {
+                    scheduled_at,
+                    reason,
+                });
+            }
+            self.next_renewal_at += self.interval;
         }
     }
 }
@@ -161,24 +192,39 @@ impl Schedule {
 mod tests {
     use super::*;
 
+    /// Runs 60 s of syncs, each answered with `shift_ms`. Returns their count, and each renewal's delay.
+    fn run_syncs(shift_ms: i16) -> (usize, Vec<Duration>) {
+        let interval = Duration::from_secs(2);
+        let start = MonotonicTime::from_millis(100_000);
+        let mut schedule = Schedule::new(start, start + interval, interval);
+        let (mut sync_count, mut delays, mut latest_renewal) = (0, Vec::new(), start);
+        while let now = schedule.get_next_sync_time()
+            && now < start + 30 * interval
+        {
+            let (period, reason) = (Duration::from_millis(500), ConservativeReason::Starting);
+            schedule.begin_sync(now, period, Duration::ZERO, &mut Outbox::default(), reason);
+            schedule.shift_syncs(now, shift_ms);
+            sync_count += 1;
+            if let Some(scheduled_at) = schedule.pending_renewal_at.take() {
+                assert!(scheduled_at <= latest_renewal + interval);
+                latest_renewal = scheduled_at;
+                delays.push(now.saturating_duration_since(scheduled_at));
+            }
+        }
+        (sync_count, delays)
+    }
+
     #[test]
-    fn margin_renewal_keeps_the_phase_and_congestion_cancels_it() {
-        let from_millis = MonotonicTime::from_millis;
-        let mut schedule = Schedule {
-            interval: Duration::from_secs(2),
-            next_scheduled_at: from_millis(2000),
-            margin_renewal_at: None,
-            pending_scheduled_at: None,
-            renewal_due_at: from_millis(2500),
-            short_lease_count: 0,
-            renewed_at: MonotonicTime::ZERO,
-            valid_until: from_millis(2800),
-            requested_renewals: TokenBucket::default(),
-        };
-        for (now_ms, has_spare_airtime, expected_ms) in [(1000, true, 1750), (1600, false, 2000)] {
-            schedule.keep_gap_margin(from_millis(now_ms), has_spare_airtime);
-            assert_eq!(schedule.get_due_time(), from_millis(expected_ms));
-            assert_eq!(schedule.get_next_scheduled_time(), from_millis(2000));
+    fn p5_gateway_can_neither_postpone_renewals_nor_multiply_syncs() {
+        let (sync_count, delays) = run_syncs(i16::MAX);
+        assert_eq!((sync_count, delays), (118, vec![SYNC_DELAY_MAX; 29]));
+        for shift_ms in [-100, i16::MIN] {
+            let (sync_count, delays) = run_syncs(shift_ms);
+            assert!(
+                (125..=136).contains(&sync_count),
+                "sync_count is {sync_count}"
+            );
+            assert!(delays.iter().all(Duration::is_zero));
         }
     }
 }

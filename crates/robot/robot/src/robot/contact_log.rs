@@ -16,8 +16,8 @@ use qlease_core::exposure::{
 use qlease_core::session::SessionRequest;
 use qlease_core::{Backoff, Digest, MonotonicTime, RobotId};
 
+use crate::channel::Channel;
 use crate::event::Outbox;
-use crate::transfer::Channel;
 use crate::{Robot, TrafficClass};
 
 /// The most contacts of an interval, which then takes two reports.

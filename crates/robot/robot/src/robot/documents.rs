@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 use qlease_core::SitePolicy;
 use qlease_core::radio::Query;
 use qlease_core::radio::{DocumentQuery, Request, Selection};
-use qlease_core::session::{RenewalOptions, SessionRequest};
+use qlease_core::session::SessionRequest;
 
 use crate::{Robot, TrafficClass};
 
@@ -38,8 +38,7 @@ impl Robot {
                 query: Query::Document(query),
                 selection,
             };
-            let options = RenewalOptions::default();
-            let request = SessionRequest::Object { request, options };
+            let request = SessionRequest::Object(request);
             link.send_in_session(&mut self.outbox, &request, TrafficClass::Control);
         }
     }

@@ -3,8 +3,18 @@
 use alloc::vec::Vec;
 
 use qlease_core::radio::{FRAGMENT_COUNT_MAX, FragmentMask, ObjectId, Selection};
+use qlease_core::{ChainExtension, ReplicaId};
 
-use super::{ChainLinks, Object};
+/// The chain values of a summary.
+pub(crate) type ChainLinks = Vec<(ReplicaId, ChainExtension)>;
+
+/// A downloaded, unverified object.
+#[derive(Debug)]
+pub(crate) struct Object {
+    /// Empty if the summary is the whole reply.
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) links: ChainLinks,
+}
 
 /// The received parts of an object.
 #[derive(Debug)]

@@ -22,9 +22,9 @@ fn robot_that_restarts_after_a_small_backward_step_trusts_its_peer() {
         fleet.site.set_clock_offset(Duration::ZERO);
         fleet.run_for(4000);
         fleet.robots[0] = fleet.create_robot(0);
-        // The contact is one-sided, because the refreshes of a mutual one arrive late enough to verify.
+        // A refresh waits in the inbox, and may then be old enough to verify. The answer is not.
         let handle = fleet.begin_contact(0, 1);
-        fleet.run_for(3000);
+        fleet.run_for(400);
         fleet.run_steps(30_000, |fleet| {
             assert!(
                 fleet.is_trusted(0, handle),

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use qlease_core::session::{
     DeliveryItem, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
 };
-use qlease_robot::Event;
 use qlease_robot::peer::KEY_PROOF_LIFETIME;
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
@@ -14,10 +13,7 @@ use crate::site::get_gateway_address;
 
 fn is_forwarded(datagram: &Datagram) -> bool {
     let is_from_peer = |item: &DeliveryItem| {
-        matches!(
-            item,
-            DeliveryItem::Proof { .. } | DeliveryItem::Exchange { .. }
-        )
+        matches!(item, DeliveryItem::Proof(_) | DeliveryItem::Exchange { .. })
     };
     matches!(decode_unverified_reply(&datagram.payload), Ok(SessionReply::Delivery(delivery)) if delivery.items.iter().any(is_from_peer))
 }
@@ -110,10 +106,11 @@ fn gateways_forward_nothing_from_a_revoked_robot_that_misses_its_notice() {
     fleet.run_steps(2000, |fleet| {
         for datagram in &fleet.in_flight {
             assert!(!is_forwarded(datagram));
-            if let Ok((_, SessionRequest::Batch(batch))) =
+            if let Ok((_, SessionRequest::Sync(sync))) =
                 decode_unverified_request(&datagram.payload)
             {
-                sent_item_count += batch.items.len();
+                sent_item_count +=
+                    sync.items.len() + sync.proofs.map_or(0, |tagged| tagged.set.proofs.len());
             }
         }
     });
@@ -181,25 +178,6 @@ fn chain_values_in_deliveries_keep_a_lease_fresh_between_renewals() {
         let gap_end = fleet.now + std::time::Duration::from_millis(1200);
         assert!(fleet.robots[0].get_motion_mode(gap_end).is_normal());
     });
-}
-
-#[test]
-fn address_request_is_answered_locally() {
-    let mut fleet = boot_robots(2);
-    let peer_id = fleet.site.create_robot_config(1).robot_id;
-    fleet.robots[0].request_peer_address(&peer_id);
-    assert_eq!(fleet.robots[0].poll_transmit(), None);
-    let Some(Event::PeerLocated {
-        robot_id, address, ..
-    }) = fleet.robots[0].poll_event()
-    else {
-        panic!("expected an address");
-    };
-    let handle = fleet.robots[0]
-        .begin_contact(fleet.now, &robot_id, address)
-        .unwrap();
-    fleet.run_for(100);
-    assert!(fleet.is_trusted(0, handle));
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use qlease_core::radio::{GatewayMessage, Membership, Query, Refusal, RefusalReason, RobotMessage};
 use qlease_core::session::{
-    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, ExchangeMessage, HandshakeReply,
-    SessionKey, SessionReply, SessionRequest, decode_unverified_reply, decode_unverified_request,
+    Delivery, DeliveryItem, ExchangeMessage, HandshakeReply, SessionKey, SessionReply,
+    SessionRequest, Sync, SyncItem, decode_unverified_reply, decode_unverified_request,
 };
 use qlease_core::{ZoneId, codec};
 
@@ -168,14 +168,14 @@ fn flood_target(duration_ms: u64, message: ExchangeMessage<()>) -> usize {
             .or(header);
     });
     let (mut header, mut forwarded_count) = (header.unwrap(), 0);
-    let item = BatchItem {
+    let item = SyncItem::Exchange {
         peer: fleet.site.create_robot_config(1).robot_id,
         needs_grant: false,
-        content: BatchContent::Exchange(message.clone()),
+        message: message.clone(),
     };
-    let request = SessionRequest::Batch(Batch {
+    let request = SessionRequest::Sync(Sync {
         items: vec![item],
-        ..Batch::default()
+        ..Sync::default()
     });
     let forwarded = message.insert_key(&create_robot_key(0).derive_public_key());
     let is_flood = |item: &&DeliveryItem| match item {
@@ -207,8 +207,9 @@ fn flood_target(duration_ms: u64, message: ExchangeMessage<()>) -> usize {
 #[test]
 fn flooding_robot_is_limited_and_its_target_stays_trusted() {
     let forwarded_count = flood_target(6000, ExchangeMessage::Ciphertext(Box::new([0; _])));
+    // An item costs 16 ms, of 6 s and a burst of 2 s.
     assert!(
-        (300..=420).contains(&forwarded_count),
+        (300..=500).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"
     );
 }
@@ -234,7 +235,18 @@ fn check_contacts_after_late_replies(delay_ms: u64) {
         fleet.run_for(2);
         for datagram in std::mem::take(&mut fleet.in_flight) {
             let request = match decode_unverified_request(&datagram.payload) {
-                Ok((_, SessionRequest::Object { request, .. })) => Ok(request),
+                Ok((_, SessionRequest::Object(request))) => Ok(request),
+                Ok((
+                    _,
+                    SessionRequest::Sync(Sync {
+                        lease: Some(lease),
+                        site_version,
+                        ..
+                    }),
+                )) => {
+                    let config = fleet.site.create_robot_config(0);
+                    Ok(lease.to_request(config.site, config.robot_id, site_version))
+                }
                 _ => RobotMessage::decode(&datagram.payload)
                     .map(|RobotMessage::Request(request)| request),
             };
@@ -289,15 +301,15 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
     let (mut fleet, faulty_address, forwarding_address) = boot_with_forwarding_gateway();
     // The faulty gateway forwards everything between robot 1 and gateway 0, except deliveries.
     // It replays the first of those, and forwards the robot's answers to stay its latest address.
-    let first_batch = Rc::new(OnceCell::new());
-    let recorded_batch = Rc::clone(&first_batch);
+    let first_delivery = Rc::new(OnceCell::new());
+    let recorded_delivery = Rc::clone(&first_delivery);
     fleet.filter = Box::new(move |datagram| {
         if datagram.destination == faulty_address {
             (datagram.source, datagram.destination) = (forwarding_address, get_gateway_address(0));
         } else if datagram.destination == forwarding_address {
             (datagram.source, datagram.destination) = (faulty_address, get_robot_address(1));
             if let Ok(SessionReply::Delivery(_)) = decode_unverified_reply(&datagram.payload) {
-                recorded_batch.get_or_init(|| datagram.clone());
+                recorded_delivery.get_or_init(|| datagram.clone());
                 return false;
             }
         }
@@ -306,7 +318,7 @@ fn gateway_that_forwards_a_session_does_not_capture_the_deliveries_of_another() 
     let handle = fleet.begin_contact(0, 1);
     fleet.run_for(3000);
     fleet.run_steps(30_000, |fleet| {
-        fleet.in_flight.extend(first_batch.get().cloned());
+        fleet.in_flight.extend(first_delivery.get().cloned());
         assert!(fleet.is_trusted(0, handle));
     });
 }
@@ -456,7 +468,6 @@ fn gateway_that_withholds_after_a_failover_is_left_whatever_its_echoes_say() {
 }
 
 #[test]
-#[should_panic(expected = "known bug neighbour-keeps-robot-at-withholding-gateway")]
 fn retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway() {
     const NEIGHBOUR_COUNT: usize = 6;
     for faulty_address in [0, 1].map(get_gateway_address) {
@@ -470,11 +481,10 @@ fn retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway() {
         let handle = fleet.begin_contact(1, NEIGHBOUR_COUNT);
         fleet.run_for(3000);
         fleet.robots[1].end_contact(handle);
-        // The faulty gateway forwards only the batches of robot 0, which uses no other and ignores answers.
+        // The faulty gateway forwards only the syncs of robot 0, which uses no other and ignores answers.
         let compromised_address = get_robot_address(0);
         fleet.filter = Box::new(move |datagram| {
-            if let Ok((_, SessionRequest::Batch(_))) = decode_unverified_request(&datagram.payload)
-            {
+            if let Ok((_, SessionRequest::Sync(_))) = decode_unverified_request(&datagram.payload) {
                 return (datagram.source == compromised_address)
                     == (datagram.destination == faulty_address);
             }
@@ -493,10 +503,7 @@ fn retransmissions_of_one_neighbour_keep_no_robot_at_a_withholding_gateway() {
                 (time_s >= 8 && time_s % 4 == 0).then(|| fleet.begin_contact(1, NEIGHBOUR_COUNT));
             fleet.run_for(50);
             if let Some(handle) = handle {
-                assert!(
-                    fleet.is_trusted(1, handle),
-                    "known bug neighbour-keeps-robot-at-withholding-gateway: time_s {time_s}"
-                );
+                assert!(fleet.is_trusted(1, handle), "time_s {time_s}");
                 fleet.robots[1].end_contact(handle);
             }
         }

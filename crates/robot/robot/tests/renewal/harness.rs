@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use qlease_core::radio::{GatewayMessage, Request, RobotMessage, Selection};
+use qlease_core::radio::{GatewayMessage, Query, Request, RobotMessage, Selection, Summary};
 use qlease_core::{ClockReading, MonotonicTime, WallTime, codec};
 use qlease_robot::{
     ConservativeReason, DatagramError, Event, MotionMode, Renewal, Robot, RobotConfig,
@@ -151,6 +151,21 @@ impl Harness {
             let Ok(RobotMessage::Request(request)) = RobotMessage::decode(&transmit.payload) else {
                 continue;
             };
+            if self.is_optional_request(&request) {
+                let summary = GatewayMessage::Summary(Summary {
+                    request_id: request.request_id,
+                    object_id: 0,
+                    fragment_count: 1,
+                    expiry: WallTime::ZERO,
+                    links: Vec::new(),
+                });
+                self.replies.push((
+                    self.now + Duration::from_millis(2 * HOP_DELAY_MS),
+                    transmit.destination.port().into(),
+                    summary,
+                ));
+                continue;
+            }
             trace.requests.push(request);
             let (index, source) = (
                 transmit.destination.port().into(),
@@ -173,6 +188,20 @@ impl Harness {
                 event => trace.other_events.push(event),
             }
         }
+    }
+
+    /// Returns whether `request` is that of the sync between two renewals. It is answered as if the
+    /// site had changed, so that a test sees only renewals.
+    fn is_optional_request(&self, request: &Request) -> bool {
+        let now = self.read_clocks().monotonic;
+        let remaining = self
+            .robot
+            .get_next_renewal_time()
+            .saturating_duration_since(now);
+        (999..=1000).contains(&remaining.as_millis())
+            && request.selection == Selection::Nothing
+            && matches!(request.query, Query::Lease(_))
+            && !self.robot.is_renewal_delayed(now)
     }
 
     fn queue_replies(&mut self, replies: Vec<Reply>, delay_ms: u64, trace: &mut Trace) {

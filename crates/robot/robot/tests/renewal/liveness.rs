@@ -85,13 +85,13 @@ fn reordered_fragments_need_no_retransmission() {
 }
 
 #[test]
-fn silence_yields_only_probes_at_a_bounded_rate() {
+fn silence_yields_only_requests_without_fragments_at_a_bounded_rate() {
     let (mut harness, _) = Harness::start(0);
     harness.intercept_replies(|_, _| None);
     let trace = harness.run_for(11_700);
     assert_eq!(trace.fragment_count, 11);
     assert!(
-        trace.requests.len() < 100,
+        trace.requests.len() < 30,
         "{} requests in 10 s",
         trace.requests.len()
     );
@@ -101,7 +101,8 @@ fn silence_yields_only_probes_at_a_bounded_rate() {
     );
 
     harness.intercept_replies(|_, _| Some(0));
-    assert!(harness.run_for(1000).conservative_ms < 300);
+    // The next scheduled sync ends the silence.
+    assert!(harness.run_for(2000).conservative_ms < 1050);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The status reports of a revoked robot.
 
-use qlease_core::session::{SessionRequest, decode_unverified_request};
+use qlease_core::session::{SessionRequest, Sync, decode_unverified_request};
 use qlease_core::status::{Report, SlowdownReason};
 use qlease_core::{ClockReading, MonotonicTime};
 use qlease_fixtures::TestCluster;
@@ -33,8 +33,13 @@ fn collect_reports(is_observe_only: bool) -> Vec<Report> {
             let answers =
                 site.handle_datagram(now, 0, ([127, 0, 0, 2], 1).into(), &transmit.payload);
             replies.extend(answers);
-            if let Ok((_, SessionRequest::Report(report))) =
-                decode_unverified_request(&transmit.payload)
+            if let Ok((
+                _,
+                SessionRequest::Sync(Sync {
+                    report: Some(report),
+                    ..
+                }),
+            )) = decode_unverified_request(&transmit.payload)
             {
                 reports.push(report);
             }

@@ -37,10 +37,19 @@ fn record_reply(harness: &mut Harness) -> Vec<GatewayMessage> {
     messages.take()
 }
 
+/// Runs one renewal, and returns the ID of its request for fragments.
+fn run_unanswered_renewal(harness: &mut Harness) -> u32 {
+    let mut requests = harness.run_renewal().requests.into_iter();
+    requests
+        .rfind(|request| request.selection == Selection::All)
+        .unwrap()
+        .request_id
+}
+
 /// Answers the next renewal with `messages` and returns why the robot rejects them.
 fn replay_reply(harness: &mut Harness, messages: Vec<GatewayMessage>) -> ObjectError {
     harness.intercept_replies(|_, _| None);
-    let request_id = harness.run_renewal().requests.pop().unwrap().request_id;
+    let request_id = run_unanswered_renewal(harness);
     let get_lease_state = |robot: &Robot| {
         (
             robot.get_motion_mode(MonotonicTime::ZERO),
@@ -107,8 +116,8 @@ fn r4_lease_of_another_robot_is_rejected() {
     let reply = record_reply(&mut harness);
     let mut other = Harness::new(0, |config| config.robot_id = create_grant(99).robot);
     other.run_for(1000);
-    other.intercept_replies(|_, _| None);
-    other.run_for(2000);
+    other.run_renewal();
+    other.run_for(1000);
     assert_eq!(
         replay_reply(&mut other, reply),
         ObjectError::WrongRobot(create_grant(0).robot)
@@ -323,7 +332,7 @@ fn largest_removal_set_takes_memory_in_proportion_to_its_encoding() {
         &mut object,
     );
     harness.intercept_replies(|_, _| None);
-    let request_id = harness.run_renewal().requests.pop().unwrap().request_id;
+    let request_id = run_unanswered_renewal(&mut harness);
     let fragment_count =
         encode_fragments(request_id, Selection::All, 1, &object, &mut datagrams).unwrap();
     let summary = Summary {

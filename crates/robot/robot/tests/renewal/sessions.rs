@@ -6,15 +6,23 @@ use qlease_core::radio::{
     Cookie, GatewayMessage, LeaseQuery, Query, Request, RobotMessage, Selection,
 };
 use qlease_core::session::{
-    HandshakeReply, SessionRequest, decode_unverified_request, is_session_datagram,
+    HandshakeReply, SessionReply, SessionRequest, Sync, decode_unverified_reply,
+    decode_unverified_request,
 };
-use qlease_core::{Epoch, WallTime, codec};
+use qlease_core::{DatagramType, Epoch, WallTime, codec};
 use qlease_robot::{ConservativeReason, MotionMode};
 
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::get_gateway_address;
 
 const STRANGER_INDEX: usize = 9000;
+
+fn is_session_datagram(datagram: &[u8]) -> bool {
+    matches!(
+        DatagramType::read(datagram),
+        Some(DatagramType::SessionRequest | DatagramType::SessionReply)
+    )
+}
 
 fn send_datagram(
     fleet: &mut Fleet,
@@ -190,7 +198,7 @@ fn replayed_or_altered_request_is_not_served() {
     let is_renewal = |datagram: &&Datagram| {
         matches!(
             decode_unverified_request(&datagram.payload),
-            Ok((_, SessionRequest::Object { .. }))
+            Ok((_, SessionRequest::Sync(Sync { lease: Some(_), .. })))
         )
     };
     let Datagram {
@@ -207,8 +215,8 @@ fn replayed_or_altered_request_is_not_served() {
         let replies = send_datagram(&mut fleet, destination.port().into(), source, payload);
         replies.iter().any(|reply| {
             matches!(
-                GatewayMessage::decode(reply),
-                Ok(GatewayMessage::Summary(_))
+                decode_unverified_reply(reply),
+                Ok(SessionReply::Delivery(_))
             )
         })
     };

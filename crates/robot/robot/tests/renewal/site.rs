@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
 use qlease_core::{
-    AttestationStatement, Digest, Grant, GrantIndex, GrantTree, HashChain, MonotonicTime,
-    ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
+    AttestationStatement, DatagramType, Digest, Grant, GrantIndex, GrantTree, HashChain,
+    MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Gateway, Outbox};
@@ -39,6 +39,8 @@ pub(crate) struct ScriptedSite {
     pub(crate) cluster: TestCluster,
     /// Whether the replicas sign nothing.
     pub(crate) is_stalled: bool,
+    /// Whether the gateways cannot reach each other.
+    pub(crate) is_partitioned: bool,
     /// The one-way delay from the replicas to each gateway.
     pub(crate) feed_delays: [Duration; 2],
     /// How far all replicas' clocks are ahead of true time.
@@ -61,6 +63,7 @@ impl ScriptedSite {
         let mut site = Self {
             cluster,
             is_stalled: false,
+            is_partitioned: false,
             feed_delays: [Duration::ZERO; 2],
             clock_offset: Duration::ZERO,
             chain_length,
@@ -146,7 +149,7 @@ impl ScriptedSite {
             local_ip: Some(get_gateway_address(index).ip()),
         };
         self.gateways[index].handle_datagram(now, address, datagram, &mut outbox);
-        collect_replies(index, &outbox)
+        self.collect_replies(now, index, &outbox)
     }
 
     /// Runs the replicas and the gateways' timers at `now`.
@@ -197,7 +200,26 @@ impl ScriptedSite {
             };
             self.feeds[index].push_back((now, replica, message));
         }
-        collect_replies(index, &outbox)
+        self.collect_replies(now, index, &outbox)
+    }
+
+    /// Returns the datagrams for robots. Those for the other gateway reach it at once.
+    fn collect_replies(&mut self, now: MonotonicTime, index: usize, outbox: &Outbox) -> Vec<Reply> {
+        let mut replies = Vec::new();
+        for (destination, datagram) in outbox.iter_datagrams() {
+            if DatagramType::read(datagram) != Some(DatagramType::ForwardedSyncs) {
+                replies.push((index, destination, datagram.to_vec()));
+            } else if !self.is_partitioned {
+                let source = get_gateway_address(index);
+                replies.extend(self.handle_datagram(
+                    now,
+                    destination.port().into(),
+                    source,
+                    datagram,
+                ));
+            }
+        }
+        replies
     }
 
     fn attest_header(&mut self, now: MonotonicTime) {
@@ -255,15 +277,9 @@ impl ScriptedSite {
 
 fn create_gateway(cluster: &TestCluster, site: SiteId, seed: [u8; 32]) -> Gateway {
     let mut gateway = Gateway::new(site, cluster.bundle.clone(), seed);
+    gateway.set_forwarding_addresses([0, 1].map(get_gateway_address));
     for replica in cluster.bundle.iter_replica_ids() {
         gateway.handle_connected(replica);
     }
     gateway
-}
-
-fn collect_replies(gateway_index: usize, outbox: &Outbox) -> Vec<Reply> {
-    outbox
-        .iter_datagrams()
-        .map(|(destination, datagram)| (gateway_index, destination, datagram.to_vec()))
-        .collect()
 }

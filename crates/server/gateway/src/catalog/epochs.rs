@@ -51,7 +51,7 @@ impl EpochHistory {
         };
         let named = match selection {
             Selection::Missing { object_id, .. } => copies.get_key_value(&object_id),
-            Selection::All | Selection::Probe => None,
+            Selection::All | Selection::Nothing => None,
         };
         let (object_id, encoded) =
             named.or_else(|| copies.iter().nth(request_id as usize % copies.len()))?;

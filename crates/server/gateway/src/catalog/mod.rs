@@ -14,7 +14,7 @@ use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::{Membership, ObjectId};
 use qlease_core::{
     ClockReading, Digest, Grant, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion,
-    TimeCertificate, TimeNonce, Timing, TrustBundle,
+    TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
 };
 
 pub(crate) use self::documents::Document;
@@ -31,6 +31,11 @@ const OFFER_COUNT_MAX: usize = 2048;
 
 /// The most Merkle leaves in the trees of superseded versions, at about 64 bytes each.
 const RETAINED_LEAF_COUNT_MAX: u64 = 1 << 20;
+
+/// The estimate of the replicas' clock falls by at most this fraction of the time, which covers drift.
+const CLOCK_DRIFT_DIVISOR: i64 = 2000;
+/// A sample that differs by more replaces that estimate.
+const CLOCK_STEP_MIN_US: u64 = 1_000_000;
 
 /// A change to the catalog.
 #[derive(Debug)]
@@ -89,6 +94,8 @@ pub(crate) struct Catalog {
     /// The offers of the last closed epoch. They only prove grants, and are never served (R11).
     closed_offers: VecDeque<(MonotonicTime, Offer)>,
     next_generation: u16,
+    /// The replicas' clock less the monotonic one in microseconds, and when that was last updated.
+    clock_offset: (i64, MonotonicTime),
     /// Oldest first, each with its publication time.
     time_batches: VecDeque<(MonotonicTime, SignedBatch)>,
 }
@@ -109,6 +116,7 @@ impl Catalog {
             next_generation: u16::from_le_bytes(
                 Digest::compute("qlease/offer-generation", &seed).get_prefix(),
             ),
+            clock_offset: (0, MonotonicTime::ZERO),
             time_batches: VecDeque::new(),
         }
     }
@@ -123,6 +131,7 @@ impl Catalog {
             } => {
                 self.first_certificate_time.get_or_insert(now);
                 self.update_offers(now, candidates, quorum_size);
+                self.update_clock_offset(now);
             }
             Publication::Document(document) => self.documents.insert_document(document),
             Publication::Time(batch) => {
@@ -174,9 +183,9 @@ impl Catalog {
             .find_map(|offer| Some((offer, offer.parse_object_id(object_id)?)))
     }
 
-    pub(crate) fn find_offer_of_version(&self, version: SiteVersion) -> Option<&Offer> {
-        self.iter_offers(MonotonicTime::ZERO)
-            .find(|offer| offer.version == version)
+    /// Converts `time` to the replicas' clock, on which the gateways of a site nearly agree.
+    pub(crate) fn convert_to_site_time(&self, time: MonotonicTime) -> WallTime {
+        WallTime(time.0.wrapping_add_signed(self.clock_offset.0))
     }
 
     /// Like [`Self::prove_grant`], for a robot whose lease may be from the last closed epoch.
@@ -269,6 +278,27 @@ impl Catalog {
             self.superseded_offers.push_back((now, previous));
         }
         self.current_offer = Some(offer);
+    }
+
+    /// Follows the certificate that arrived with the least recent delay.
+    fn update_clock_offset(&mut self, now: MonotonicTime) {
+        if let Some(refresh) = self.get_last_refresh() {
+            let sample_us = refresh
+                .wall
+                .0
+                .wrapping_sub(refresh.monotonic.0)
+                .cast_signed();
+            let (offset_us, updated_at) = self.clock_offset;
+            let decay_us =
+                now.saturating_duration_since(updated_at).as_micros() as i64 / CLOCK_DRIFT_DIVISOR;
+            let has_stepped = offset_us.abs_diff(sample_us) > CLOCK_STEP_MIN_US;
+            let offset_us = if has_stepped {
+                sample_us
+            } else {
+                sample_us.max(offset_us - decay_us)
+            };
+            self.clock_offset = (offset_us, now);
+        }
     }
 
     fn evict_old_objects(&mut self, now: MonotonicTime) {

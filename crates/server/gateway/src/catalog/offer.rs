@@ -9,9 +9,7 @@ use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{AttestationTag, LeaseQuery, ObjectId};
-use qlease_core::{
-    Attestation, ChainExtension, GrantTree, MonotonicTime, ReplicaId, SiteVersion, WallTime,
-};
+use qlease_core::{Attestation, ChainExtension, GrantTree, MonotonicTime, SiteVersion, WallTime};
 use smallvec::SmallVec;
 
 use super::Site;
@@ -124,13 +122,6 @@ impl Offer {
         indexed.filter_map(move |(index, candidate)| {
             (signers.0 >> index & 1 == 1).then_some(candidate)
         })
-    }
-
-    /// Iterates over the newest chain value of each candidate.
-    pub(crate) fn iter_links(&self) -> impl Iterator<Item = (ReplicaId, ChainExtension)> {
-        let candidates = self.candidates.iter();
-        candidates
-            .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?)))
     }
 
     pub(crate) fn compute_object_id(&self, signers: SignerSet) -> ObjectId {

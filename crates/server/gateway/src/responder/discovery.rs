@@ -7,20 +7,12 @@ use qlease_core::radio::{DATAGRAM_SIZE_MAX, Selection};
 use qlease_core::{MonotonicTime, RobotId, codec};
 
 use super::cookie::CookieStatus;
-use super::discovery_budgets::DiscoveryBudgets;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
-use crate::join_table::JoinTable;
+use crate::status_table::DiscoveryState;
 use crate::{AddressPair, Outbox};
-
-/// The state that all responders share with the runtime's tasks.
-#[derive(Debug, Default)]
-pub(crate) struct DiscoveryState {
-    pub(crate) join_table: JoinTable,
-    pub(super) budgets: DiscoveryBudgets,
-}
 
 impl Responder {
     pub(super) fn handle_discovery_request(
@@ -75,8 +67,8 @@ impl Responder {
             DiscoveryQuery::Join(request) => &request.claim.robot,
         };
         let has_session = self
+            .status_table
             .sessions
-            .lock()
             .has_source_ip(now, robot, source.remote.ip());
         let budgets = &mut self.status_table.discovery.lock().budgets;
         if has_session {

@@ -21,7 +21,7 @@ impl Responder {
     ) -> Result<Outcome, Outcome> {
         self.check_cookie(now, reply, request.cookie, outbox)?;
         let datagram_count = match request.selection {
-            Selection::Probe => 1,
+            Selection::Nothing => 1,
             Selection::All => FRAGMENT_COUNT_MAX.into(),
             Selection::Missing { mask, .. } => mask.count_ones().max(1),
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{
-    GatewayMessage, HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, encode_lease_update,
+    HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, Summary, encode_lease_update,
 };
 use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
@@ -36,6 +36,7 @@ pub(super) fn should_fail_over(
     })
 }
 
+/// Sends the selected fragments of the update, and returns its summary.
 pub(super) fn serve_lease(
     now: MonotonicTime,
     catalog: &Catalog,
@@ -44,7 +45,7 @@ pub(super) fn serve_lease(
     reply: Reply,
     object: &mut Vec<u8>,
     outbox: &mut Outbox,
-) -> Result<(), RefusalReason> {
+) -> Result<Summary, RefusalReason> {
     let current = catalog
         .get_current_offer(now)
         .map_err(|_| RefusalReason::NotReady)?;
@@ -59,7 +60,7 @@ pub(super) fn serve_lease(
     }
     // A robot that holds the current version has its grant. The lookup would cost a cache miss.
     let needs_grant = query.site_version != Some(current.version)
-        || reply.selection != Selection::All
+        || matches!(reply.selection, Selection::Missing { .. })
         || matches!(reply.source, SourceKey::Address(_));
     let find_grant = || {
         catalog
@@ -100,13 +101,21 @@ pub(super) fn serve_lease(
         .map(|candidate| candidate.expiry)
         .min()
         .unwrap_or(offer.expiry);
+    let is_selected = match reply.selection {
+        Selection::Nothing => false,
+        Selection::All => true,
+        Selection::Missing { object_id, .. } => object_id == summary.object_id,
+    };
+    // The chain values are useless without the fragments.
+    if !is_selected && summary.fragment_count > 0 {
+        return Ok(summary);
+    }
     summary.links.reserve_exact(REPLICA_COUNT_MAX);
     summary.links.extend(
         candidates
             .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?))),
     );
-    reply.send_message(&GatewayMessage::Summary(summary), outbox);
-    Ok(())
+    Ok(summary)
 }
 
 /// Finds the offer that a retransmission names, unless `grant` has changed since its version.

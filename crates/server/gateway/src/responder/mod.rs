@@ -5,35 +5,33 @@
 
 mod cookie;
 mod discovery;
-mod discovery_budgets;
 mod documents;
 mod grants;
 mod lease;
 mod reply;
 mod session;
 mod sources;
+mod sync;
 mod time;
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use qlease_config::UdpConfig;
-use qlease_core::discovery::is_discovery_request;
 use qlease_core::radio::{
-    Cookie, CookieReply, DocumentQuery, GatewayMessage, Query, RefusalReason, Request, RobotMessage,
+    Cookie, CookieReply, DocumentQuery, GatewayMessage, Query, RefusalReason, Request,
+    RobotMessage, Summary,
 };
-use qlease_core::session::{RenewalOptions, is_handshake_datagram, is_session_datagram};
-use qlease_core::{MonotonicTime, TimeNonce};
+use qlease_core::{DatagramType, GrantIndex, MonotonicTime, TimeNonce};
 
 use self::cookie::{CookieKey, CookieStatus};
-pub(crate) use self::discovery::DiscoveryState;
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
 use crate::catalog::Catalog;
 use crate::contact_history::ContactHistory;
+use crate::forwarder::Forwarder;
 use crate::pause_detector::PauseDetector;
-use crate::sessions::SessionTable;
+use crate::sessions::{DeliveryContext, DeliveryQueue};
 use crate::status_table::StatusTable;
 use crate::{AddressPair, Outbox};
 
@@ -44,7 +42,7 @@ pub enum Outcome {
     Lease,
     /// It sent all or part of a time certificate, an epoch change or a document.
     Object,
-    /// It processed a hello, a keep-alive, a report or a discovery request.
+    /// It processed a hello, a contact report or a discovery request.
     Status,
     /// It sent a refusal.
     Refusal,
@@ -54,10 +52,12 @@ pub enum Outcome {
     RateLimited,
     /// The datagram was malformed, so it sent nothing.
     Malformed,
-    /// It queued the items of a batch for their recipients.
+    /// It applied a sync without a request for a lease.
     Relay,
     /// A session datagram was forged, replayed or of an unknown session.
     Unauthenticated,
+    /// It applied syncs that another gateway had forwarded.
+    Forwarded,
 }
 
 #[derive(Debug)]
@@ -66,9 +66,9 @@ pub(crate) struct Responder {
     sources: SourceTable,
     time: TimeService,
     /// Shared by all responders.
-    status_table: Arc<StatusTable>,
-    /// Shared too. It is never locked before `status_table`.
-    pub(crate) sessions: Arc<Mutex<SessionTable>>,
+    pub(crate) status_table: Arc<StatusTable>,
+    deliveries: DeliveryQueue,
+    forwarder: Forwarder,
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
     pub(crate) pause_detector: PauseDetector,
@@ -76,9 +76,9 @@ pub(crate) struct Responder {
 
 impl Responder {
     pub(crate) fn new(seed: [u8; 32], config: &UdpConfig, status_table: Arc<StatusTable>) -> Self {
-        let sessions = status_table.sessions.clone();
         Self {
-            sessions,
+            deliveries: DeliveryQueue::default(),
+            forwarder: Forwarder::default(),
             cookie_key: CookieKey::new(seed),
             sources: SourceTable::new(config.rate_limit_per_ip),
             time: TimeService::default(),
@@ -96,15 +96,15 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Outcome {
-        let result = if is_session_datagram(datagram) {
-            self.handle_session_datagram(now, catalog, address, datagram, outbox)
-        } else if is_discovery_request(datagram) {
-            self.handle_discovery_request(now, catalog, address, datagram, outbox)
-        } else if is_handshake_datagram(datagram) {
-            self.handle_hello(now, catalog, address, datagram, outbox)
-        } else {
-            self.handle_object_request(now, catalog, address, datagram, outbox)
+        let handle = match DatagramType::read(datagram) {
+            Some(DatagramType::SessionRequest) => Self::handle_session_datagram,
+            Some(DatagramType::ForwardedSyncs) => Self::handle_forwarded_syncs,
+            Some(DatagramType::LookUp | DatagramType::Join) => Self::handle_discovery_request,
+            Some(DatagramType::Hello) => Self::handle_hello,
+            Some(DatagramType::Request) => Self::handle_object_request,
+            _ => return Outcome::Malformed,
         };
+        let result = handle(self, now, catalog, address, datagram, outbox);
         result.unwrap_or_else(|outcome| outcome)
     }
 
@@ -121,7 +121,14 @@ impl Responder {
         if self.time.has_new_batch(catalog) {
             return Some(MonotonicTime::ZERO);
         }
-        self.sessions.lock().poll_timeout(catalog)
+        let delivery_time = self
+            .status_table
+            .sessions
+            .poll_timeout(catalog, &self.deliveries);
+        delivery_time
+            .into_iter()
+            .chain(self.forwarder.poll_timeout())
+            .min()
     }
 
     pub(crate) fn handle_timeout(
@@ -132,9 +139,16 @@ impl Responder {
     ) {
         self.time
             .send_ready_replies(now, catalog, &mut self.sources, outbox);
-        self.sessions
-            .lock()
-            .send_due_deliveries(now, catalog, outbox);
+        self.status_table
+            .sessions
+            .send_due_deliveries(&mut DeliveryContext {
+                now,
+                catalog,
+                queue: &mut self.deliveries,
+                outbox,
+            });
+        self.forwarder
+            .handle_timeout(now, &self.status_table.forwarding_targets, outbox);
     }
 
     fn handle_object_request(
@@ -157,8 +171,7 @@ impl Responder {
             return self.serve_directory(now, catalog, &request, reply, outbox);
         }
         self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
-            let options = RenewalOptions::default();
-            responder.serve_object(now, catalog, &request, &options, reply, outbox)
+            responder.serve_object(now, catalog, &request, reply, outbox)
         })
     }
 
@@ -226,26 +239,32 @@ impl Responder {
         now: MonotonicTime,
         catalog: &Catalog,
         request: &Request,
-        options: &RenewalOptions,
         reply: Reply,
         outbox: &mut Outbox,
     ) -> Outcome {
-        self.serve_request(now, catalog, request, options, reply, outbox)
-            .unwrap_or_else(|reason| {
+        match self.serve_request(now, catalog, request, &[], reply, outbox) {
+            Ok(Some(summary)) => {
+                reply.send_message(&GatewayMessage::Summary(summary), outbox);
+                Outcome::Lease
+            }
+            Ok(None) => Outcome::Object,
+            Err(reason) => {
                 reply.send_refusal(reason, outbox);
                 Outcome::Refusal
-            })
+            }
+        }
     }
 
+    /// Sends an object. Of a lease update it sends only the fragments, and returns the summary.
     fn serve_request(
         &mut self,
         now: MonotonicTime,
         catalog: &Catalog,
         request: &Request,
-        options: &RenewalOptions,
+        contact_grants: &[GrantIndex],
         reply: Reply,
         outbox: &mut Outbox,
-    ) -> Result<Outcome, RefusalReason> {
+    ) -> Result<Option<Summary>, RefusalReason> {
         if request.site != catalog.site.id {
             return Err(RefusalReason::UnknownSite);
         }
@@ -260,7 +279,9 @@ impl Responder {
             {
                 Err(RefusalReason::NotReady)
             }
-            Query::Document(query) => documents::serve_document(catalog, *query, reply, outbox),
+            Query::Document(query) => {
+                documents::serve_document(catalog, *query, reply, outbox).map(|_| None)
+            }
             Query::EpochChange => {
                 let change = catalog.epochs.find_change(
                     request.epoch,
@@ -269,7 +290,7 @@ impl Responder {
                 );
                 let (object_id, object) = change.ok_or(RefusalReason::NotReady)?;
                 reply.send_object(object_id, object, outbox)?;
-                Ok(Outcome::Object)
+                Ok(None)
             }
             _ if request.epoch < current_epoch => Err(RefusalReason::NewerEpoch),
             // R11: no quorum attests in a closed epoch, so a gateway that only lags has a stalled offer.
@@ -281,7 +302,7 @@ impl Responder {
             },
             Query::Time { nonce } => {
                 self.time.serve_time(now, catalog, *nonce, reply, outbox)?;
-                Ok(Outcome::Object)
+                Ok(None)
             }
             Query::Lease(query)
                 if lease::should_fail_over(now, catalog, query, request.selection)
@@ -290,16 +311,16 @@ impl Responder {
                 Err(RefusalReason::NotReady)
             }
             Query::Lease(query) => {
-                lease::serve_lease(
+                let summary = lease::serve_lease(
                     now,
                     catalog,
                     query,
-                    &options.contact_grants,
+                    contact_grants,
                     reply,
                     &mut self.object_buffer,
                     outbox,
                 )?;
-                Ok(Outcome::Lease)
+                Ok(Some(summary))
             }
         }
     }

@@ -1,11 +1,10 @@
 //! Answers the authenticated datagrams of robots, each within that robot's own rate limit.
 
-use std::hint::black_box;
-
 use qlease_core::MonotonicTime;
+use qlease_core::exposure::ContactReport;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionId, SessionReply, SessionRequest,
+    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync,
     decode_unverified_request,
 };
 
@@ -14,26 +13,10 @@ use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
-use crate::sessions::{AuthenticationError, Sender};
+use crate::sessions::{AuthenticationError, DeliveryContext, Sender};
 use crate::{AddressPair, Outbox};
 
 impl Responder {
-    /// Loads the state that a batch of `datagrams` will need into the CPU cache, and changes nothing.
-    ///
-    /// The CPU overlaps the cache misses of these short loops. It cannot overlap those of whole
-    /// requests. See `journal/gateway-session-cost.md`.
-    pub(crate) fn prefetch_sessions<'a>(
-        &self,
-        now: MonotonicTime,
-        datagrams: impl Iterator<Item = &'a [u8]> + Clone,
-    ) {
-        let session_ids = datagrams.filter_map(SessionId::from_request);
-        self.sessions.lock().prefetch_sessions(session_ids.clone());
-        for source in session_ids.map(|session_id| SourceKey::Session(session_id, 0)) {
-            black_box(self.sources.is_within_limit(now, source));
-        }
-    }
-
     /// Another sender at the robot's address could exhaust any rate limit for hellos. None is needed:
     /// a cookie and a welcome together are smaller than a hello, and cost one hash.
     pub(super) fn handle_hello(
@@ -53,8 +36,8 @@ impl Responder {
         };
         self.send_cookie(now, reply, true, outbox);
         if let Some(welcome) = self
+            .status_table
             .sessions
-            .lock()
             .open_session(now, &catalog.site, &hello)
         {
             reply.send_message(&welcome, outbox);
@@ -74,7 +57,7 @@ impl Responder {
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
         let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;
-        let result = self.sessions.lock().authenticate_datagram(
+        let result = self.status_table.sessions.authenticate_datagram(
             now,
             &catalog.site,
             address,
@@ -91,70 +74,62 @@ impl Responder {
         if cookie_status == CookieStatus::Outdated {
             self.send_cookie(now, reply, true, outbox);
         }
-        // Batches have a separate rate limit, so that they never cost the robot a renewal.
-        if let SessionRequest::Batch(batch) = request {
-            let is_within_limit = self
-                .sessions
-                .lock()
-                .forward_batch(now, catalog, sender, batch, outbox);
-            return is_within_limit
-                .then_some(Outcome::Relay)
-                .ok_or(Outcome::RateLimited);
-        }
         reply.source = SourceKey::Session(header.session_id, sender.route.index);
         let route_count = sender.route.route_count;
-        self.serve_within_limit(
-            now,
-            reply.source,
-            route_count,
-            outbox,
-            |responder, outbox| {
-                responder.serve_session_request(now, catalog, sender, request, reply, outbox)
-            },
-        )
+        match request {
+            SessionRequest::Sync(sync) => {
+                Ok(self.serve_sync(now, catalog, &sender, (sync, datagram), reply, outbox))
+            }
+            SessionRequest::Object(request) => self.serve_within_limit(
+                now,
+                reply.source,
+                route_count,
+                outbox,
+                |responder, outbox| {
+                    let mut context = DeliveryContext {
+                        now,
+                        catalog,
+                        queue: &mut responder.deliveries,
+                        outbox,
+                    };
+                    responder
+                        .status_table
+                        .sessions
+                        .queue_own_notice(&mut context, &sender);
+                    responder.serve_object(now, catalog, &request, reply, outbox)
+                },
+            ),
+            SessionRequest::Contacts(report) => self.serve_within_limit(
+                now,
+                reply.source,
+                route_count,
+                outbox,
+                |responder, outbox| {
+                    responder.store_contacts(now, &sender, report, outbox);
+                    Outcome::Status
+                },
+            ),
+        }
     }
 
-    fn serve_session_request(
-        &mut self,
+    fn store_contacts(
+        &self,
         now: MonotonicTime,
-        catalog: &Catalog,
-        sender: Sender,
-        request: SessionRequest,
-        reply: Reply,
+        sender: &Sender,
+        report: ContactReport,
         outbox: &mut Outbox,
-    ) -> Outcome {
-        let mut send_reply = |body| self.sessions.lock().send_reply(sender, &body, outbox);
-        match request {
-            SessionRequest::Object { request, options } => {
-                if sender.removal_version.is_some() {
-                    self.sessions
-                        .lock()
-                        .queue_own_notice(now, catalog, sender, outbox);
-                }
-                return self.serve_object(now, catalog, &request, &options, reply, outbox);
-            }
-            SessionRequest::Report(report) => {
-                self.sessions.lock().store_report(now, sender, report)
-            }
-            SessionRequest::KeepAlive { needs_confirmation } => {
-                if needs_confirmation {
-                    send_reply(SessionReply::Confirmation);
-                }
-            }
-            // `age_ms` omits the time in the socket. The robot repeats the report with its present age.
-            SessionRequest::Contacts(_) if self.pause_detector.has_backlog(now) => {}
-            SessionRequest::Contacts(report) => {
-                let history = self.status_table.contact_history.clone();
-                let robot = self.sessions.lock().find_robot(sender);
-                let acknowledgement =
-                    robot.and_then(|robot| history.store_report(now, &robot, report));
-                if let Some(acknowledgement) = acknowledgement {
-                    send_reply(SessionReply::ContactsStored(acknowledgement));
-                }
-            }
-            SessionRequest::Batch(_) => unreachable!("the caller forwards batches"),
+    ) {
+        let table = &self.status_table;
+        // `age_ms` omits the time in the socket. The robot repeats the report with its present age.
+        if !self.pause_detector.has_backlog(now)
+            && let Some(acknowledgement) =
+                table
+                    .contact_history
+                    .store_report(now, &sender.robot, report)
+        {
+            let reply = SessionReply::ContactsStored(acknowledgement);
+            table.sessions.send_reply(sender, &reply, outbox);
         }
-        Outcome::Status
     }
 }
 
@@ -164,7 +139,10 @@ fn create_reply(
     request: &SessionRequest,
 ) -> Reply {
     let (request_id, selection) = match request {
-        SessionRequest::Object { request, .. } => (request.request_id, request.selection),
+        SessionRequest::Object(request) => (request.request_id, request.selection),
+        SessionRequest::Sync(Sync {
+            lease: Some(lease), ..
+        }) => (lease.request_id, lease.selection),
         _ => (header.session_id.to_request_id(), Selection::All),
     };
     Reply {

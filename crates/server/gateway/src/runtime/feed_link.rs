@@ -16,8 +16,9 @@ use tokio::net::UdpSocket;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::ProbeError;
 use crate::subscriber::FeedState;
+
+pub(super) const UDP_BLOCKED_MESSAGE: &str = "replica answers no UDP probe, so its feed stays on TCP and one lost packet delays leases; allow UDP to the replica's port";
 
 /// The capacity in bytes of the queue of requests to one replica: several hundred requests.
 const REQUEST_QUEUE_SIZE: usize = 64 << 10;
@@ -142,7 +143,7 @@ impl FeedLink {
         }
         self.unanswered_probe_count += 1;
         if self.unanswered_probe_count == UNANSWERED_PROBE_COUNT_MAX {
-            tracing::warn!(%replica, "{}", ProbeError::UdpBlocked);
+            tracing::warn!(%replica, "{UDP_BLOCKED_MESSAGE}");
         }
     }
 

@@ -7,6 +7,7 @@ mod epoch_history;
 mod feed_link;
 mod feeds;
 mod fetches;
+mod forwarding_addresses;
 mod key_polls;
 mod metrics;
 mod probe;
@@ -18,7 +19,7 @@ mod status_server;
 mod worker;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -185,17 +186,13 @@ impl Server {
         bundle: TrustBundle,
         identity: Identity,
     ) -> Result<Self, RuntimeError> {
-        let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
-            .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
-        if let Err(error) = check_buffer_sizes(&sockets[0]) {
-            tracing::warn!(%error, "bursts of requests or deliveries may be dropped");
-        }
+        let sockets = bind_robot_sockets(config)?;
         let local_address = sockets[0].local_addr()?;
         let listener = Listener::bind(local_address, &identity).await?;
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
-        let status_table = StatusTable::new(seed);
-        status_table.sessions.lock().listen_ip = Some(local_address.ip());
+        let mut status_table = StatusTable::new(seed);
+        status_table.sessions.listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
             epoch: watch::Sender::new(bundle.epoch),
@@ -249,6 +246,11 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
+        tasks.spawn(forwarding_addresses::follow_addresses(
+            shared.clone(),
+            config.clone(),
+            local_address,
+        ));
         let (epoch_sender, attempted_epoch) = watch::channel(bundle.epoch);
         tasks.spawn(bundle_store::persist_bundles(
             shared.clone(),
@@ -303,6 +305,15 @@ impl Server {
             Some(Ok(Ok(()))) | None => io::Error::other("a gateway task ended unexpectedly"),
         }
     }
+}
+
+fn bind_robot_sockets(config: &GatewayConfig) -> Result<Vec<UdpSocket>, RuntimeError> {
+    let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
+        .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
+    if let Err(error) = check_buffer_sizes(&sockets[0]) {
+        tracing::warn!(%error, "bursts of requests or deliveries may be dropped");
+    }
+    Ok(sockets)
 }
 
 /// Spawns the tasks that use the replicas' client protocol.

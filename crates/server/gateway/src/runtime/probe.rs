@@ -12,7 +12,7 @@ use qlease_core::{ReplicaId, SiteId};
 use qlease_net::{NetError, connect};
 use tokio::time::timeout;
 
-use super::feed_link::{connect_socket, receive_datagram};
+use super::feed_link::{UDP_BLOCKED_MESSAGE, connect_socket, receive_datagram};
 use super::feeds::create_endpoint;
 use super::{RuntimeError, read_files};
 use crate::FeedError;
@@ -31,9 +31,7 @@ pub enum ProbeError {
     Net(#[from] NetError),
     #[error(transparent)]
     Feed(#[from] FeedError),
-    #[error(
-        "replica answers no UDP probe, so its feed stays on TCP and one lost packet delays leases; allow UDP to the replica's port, or finish its upgrade"
-    )]
+    #[error("{UDP_BLOCKED_MESSAGE}")]
     UdpBlocked,
 }
 

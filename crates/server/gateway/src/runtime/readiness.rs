@@ -26,9 +26,9 @@ impl SessionRecovery {
         if self.is_complete {
             return Ok(());
         }
-        let sessions = shared.status_table.sessions.clone();
+        let sessions = &shared.status_table.sessions;
         let (now, catalog) = (read_monotonic_time(), shared.catalog.read());
-        let session_count = sessions.lock().count_active_sessions(now, &catalog.site);
+        let session_count = sessions.count_active_sessions(now, &catalog.site);
         let grant_count = catalog.site.get_grant_count();
         let start_time = catalog.first_certificate_time.unwrap_or(now);
         if is_recovering(now, start_time, session_count, grant_count) {

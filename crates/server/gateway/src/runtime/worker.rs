@@ -103,8 +103,6 @@ impl Worker {
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
         self.responder.pause_detector.record_tick(now);
-        self.responder
-            .prefetch_sessions(now, datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {
             let outcome =
                 self.responder

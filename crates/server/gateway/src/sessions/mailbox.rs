@@ -1,41 +1,43 @@
 //! What waits for one robot, and when it leaves.
-//!
-//! A mailbox is sent when its first item is due or when it is full. It therefore holds at most one
-//! datagram of items, and no sender can displace or delay the items of another.
+
+mod delivery;
 
 use std::time::Duration;
 
-use qlease_core::session::{Batch, DeliveryItem, EncodedItems, ExchangeMessage, RelayTimestamp};
+use qlease_core::session::{
+    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX, RelayTimestamp,
+    SYNC_PERIOD_MAX, Sync,
+};
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
-use crate::catalog::Catalog;
+use super::links::{GrantState, KEY_PROOF_LIFETIME, KnownGrants, Links, ProofState, StoredProof};
 
-/// The longest wait of any item. With a refresh every 1.1 s it leaves a robot time for a repair.
-const HOLD_DURATION_MAX: Duration = Duration::from_millis(500);
-/// How long a key proof gives trust (R9). After that, its recipient needs no notice.
-pub(super) const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
+/// The longest wait of a push.
+const PUSH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// The delay of a notice's repetition: longer than a 50 ms roaming gap.
 const NOTICE_REPEAT_DELAY: Duration = Duration::from_millis(60);
-/// An older timestamp no longer describes the radio's queue, and is not echoed.
-const ECHO_AGE_MAX: Duration = Duration::from_millis(1500);
-/// Grant indexes share a bit of [`Mailbox::sent_grants`] modulo this, which bounds it to 2 kB.
-const SENT_GRANT_BIT_COUNT: u32 = 1 << 14;
+/// How long a request or a key exchange makes the peer's next proof urgent.
+const AWAIT_DURATION: Duration = Duration::from_secs(1);
+/// How long a sync shows which gateway serves the robot: two periods and a retry.
+const PRIMARY_LIFETIME: Duration = Duration::from_millis(2500);
+/// A mailbox with this many items leaves at once, which bounds them.
+const ITEM_COUNT_MAX: usize = 32;
 
 /// When an item makes its mailbox due, earliest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     Immediate,
-    /// The recipient's batch spacing after its previous delivery.
+    /// The recipient's spacing after its previous delivery.
     Spaced,
-    /// After [`HOLD_DURATION_MAX`].
+    /// After [`PUSH_DELAY_MAX`].
     Held,
 }
 
-/// An item that is not repeated for a request that has crossed it.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum LargeItem {
-    Grant(GrantIndex),
-    PublicKey(RobotId),
+/// Whether a robot sent a sync to this gateway, or another gateway forwarded it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Direct,
+    Forwarded,
 }
 
 /// A removal notice, which every delivery has until the robot acknowledges it.
@@ -46,98 +48,236 @@ struct Notice {
     first_send_time: Option<MonotonicTime>,
 }
 
+impl Notice {
+    /// Returns whether every proof that the notice retracts has expired.
+    fn is_expired(&self, now: MonotonicTime) -> bool {
+        self.first_send_time
+            .is_some_and(|time| time + KEY_PROOF_LIFETIME <= now)
+    }
+}
+
+/// The reply to a sync.
+#[derive(Debug, Default)]
+pub(super) struct PendingReply {
+    pub(super) deadline: MonotonicTime,
+    /// Whether it has every proof that this gateway has not delivered.
+    pub(super) has_inbox: bool,
+    pub(super) introductions: Vec<GrantIndex>,
+    /// The schedule, and the summary or the refusal.
+    pub(super) last_items: Vec<DeliveryItem>,
+    /// How long a pose that misses the reply is still pushed.
+    pub(super) late_pose_duration: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Mailbox {
+    pub(super) links: Links,
+    known_grants: KnownGrants,
     /// The version under which the robot can verify grants.
-    pub(super) site_version: SiteVersion,
-    items: EncodedItems,
-    item_deadline: Option<MonotonicTime>,
-    notices: Vec<Notice>,
-    last_send_time: MonotonicTime,
+    site_version: SiteVersion,
     spacing: Duration,
-    /// The arrival time and the timestamp of the robot's latest batch.
-    last_batch: Option<(MonotonicTime, RelayTimestamp)>,
-    chain_signers: u16,
-    /// The bitmap of the grant indexes that the robot's process has been sent.
-    sent_grants: Vec<u8>,
-    /// The large items in `items` and the latest deliveries, with the time by which the robot has seen them.
-    in_transit: Vec<(LargeItem, MonotonicTime)>,
+    /// The arrival time and the timestamp of the robot's latest sync.
+    last_sync: Option<(MonotonicTime, RelayTimestamp)>,
+    /// How the robot's latest sync for its primary gateway arrived, and until when that counts.
+    primary: Option<(Origin, MonotonicTime)>,
+    /// Steps of key exchanges, and the notices that answer the robot's items.
+    items: Vec<DeliveryItem>,
+    notices: Vec<Notice>,
+    /// The owners of the public keys in `items` and the latest deliveries, with the time by which the
+    /// robot has seen them.
+    keys_in_transit: Vec<(RobotId, MonotonicTime)>,
+    push_deadline: Option<MonotonicTime>,
+    held_reply: Option<Box<PendingReply>>,
+    /// The number of links whose pose `held_reply` waits for.
+    missing_pose_count: u32,
+    last_send_time: MonotonicTime,
 }
 
 impl Mailbox {
-    /// Applies the fields of the robot's own `batch` that concern its deliveries.
-    pub(super) fn record_batch(&mut self, now: MonotonicTime, batch: &Batch) {
-        self.last_batch = Some((now, batch.timestamp));
-        self.spacing = Duration::from_millis(batch.spacing_ms.into()).min(HOLD_DURATION_MAX);
-        if self.site_version != batch.site_version {
-            self.in_transit
-                .retain(|(item, _)| !matches!(item, LargeItem::Grant(_)));
+    /// Applies the fields of the robot's own `sync` that concern its deliveries.
+    pub(super) fn record_sync(&mut self, now: MonotonicTime, sync: &Sync) {
+        self.last_sync = Some((now, sync.timestamp));
+        self.spacing = Duration::from_millis(sync.spacing_ms.into()).min(PUSH_DELAY_MAX);
+        if std::mem::replace(&mut self.site_version, sync.site_version) != sync.site_version {
+            // A grant in transit may be one that the robot could not verify.
+            for (_, link) in self.links.iter_links() {
+                link.grant_sent_at = link.grant_sent_at.min(now - 2 * PUSH_DELAY_MAX);
+            }
         }
-        (self.site_version, self.chain_signers) = (batch.site_version, batch.chain_signers);
         self.notices.retain(|notice| {
-            notice.first_send_time.is_none() || notice.site_version > batch.notice_version
+            notice.first_send_time.is_none() || notice.site_version > sync.notice_version
         });
     }
 
-    /// Records that the robot is sent the grant at `index`, and returns whether that is the first time.
-    pub(super) fn record_sent_grant(&mut self, index: GrantIndex) -> bool {
-        let (byte_index, mask) = (
-            (index.0 % SENT_GRANT_BIT_COUNT / 8) as usize,
-            1 << (index.0 % 8),
-        );
-        if self.sent_grants.len() <= byte_index {
-            self.sent_grants
-                .resize((byte_index + 1).next_power_of_two(), 0);
-        }
-        let is_new = self.sent_grants[byte_index] & mask == 0;
-        self.sent_grants[byte_index] |= mask;
-        is_new
+    pub(super) fn record_primary(&mut self, now: MonotonicTime, origin: Origin) {
+        self.primary = Some((origin, now + PRIMARY_LIFETIME));
     }
 
-    /// Loads the fields that a new item needs into the CPU cache.
-    pub(super) fn prefetch_fields(&self) {
-        std::hint::black_box((
-            self.item_deadline,
-            self.notices.len(),
-            self.items.as_bytes().last().copied(),
-        ));
+    pub(super) fn has_known_grants(&self) -> bool {
+        !self.known_grants.is_empty()
     }
 
-    pub(super) fn clear_sent_grants(&mut self) {
-        self.sent_grants.clear();
+    pub(super) fn forget_known_grants(&mut self) {
+        self.known_grants = KnownGrants::default();
     }
 
-    /// Returns whether `item` waits here, or has crossed the robot's request for it.
-    pub(super) fn is_in_transit(&self, now: MonotonicTime, item: &LargeItem) -> bool {
-        let mut sent_items = self.in_transit.iter();
-        sent_items.any(|(sent, seen_at)| sent == item && now < *seen_at)
-    }
-
-    /// Adds `item` unless the mailbox is full, and returns whether it did.
-    pub(super) fn try_push_item(
+    /// Stores a proof from the robot with the grant index `peer`, and decides whether it is pushed.
+    pub(super) fn store_proof(
         &mut self,
         now: MonotonicTime,
-        item: &DeliveryItem,
-        urgency: Urgency,
-    ) -> bool {
-        if !self.items.try_push(item) {
-            return false;
+        (peer, has_ambiguous_version): (GrantIndex, bool),
+        proof: StoredProof,
+        origin: Origin,
+    ) {
+        let link = self.links.find_or_insert_link(now, peer);
+        let held = link.get_proof(now, SYNC_PERIOD_MAX);
+        if held.is_some_and(|held| held.sequence.wrapping_sub(proof.sequence).cast_signed() > 0) {
+            return;
         }
-        let large_item = match item {
-            DeliveryItem::Grant(membership) => Some(LargeItem::Grant(membership.grant.index)),
-            DeliveryItem::Exchange {
-                peer,
-                message: ExchangeMessage::PublicKey(_),
-            } => Some(LargeItem::PublicKey(peer.clone())),
-            _ => None,
+        (link.proof, link.has_ambiguous_version) = (Some(proof), has_ambiguous_version);
+        if link.proof_state != ProofState::Urgent {
+            link.proof_state = ProofState::Stored;
+        }
+        if std::mem::take(&mut link.is_pose_expected) {
+            self.missing_pose_count -= 1;
+        }
+        let primary = self.primary.filter(|(_, expiry)| now < *expiry);
+        // Without the robot's syncs, its primary is probably a gateway that this one cannot reach.
+        let is_cut_off = primary.is_none() && origin == Origin::Direct;
+        let needs_answer = link.proof_sent_at + SYNC_PERIOD_MAX <= now
+            && matches!(primary, Some((Origin::Direct, _)));
+        let urgency = match proof.proof.kind {
+            _ if now < std::mem::take(&mut link.awaited_until) => Urgency::Spaced,
+            ProofKind::Retransmission if origin == Origin::Direct => Urgency::Spaced,
+            ProofKind::Request if needs_answer || is_cut_off => Urgency::Spaced,
+            ProofKind::Answer if is_cut_off => Urgency::Spaced,
+            ProofKind::Refresh if is_cut_off => Urgency::Held,
+            _ => return,
         };
-        self.in_transit
-            .extend(large_item.map(|item| (item, MonotonicTime::MAX)));
+        link.proof_state = ProofState::Urgent;
         self.advance_deadline(now, urgency);
-        true
     }
 
-    /// Adds the notice that `peer` has no grant in `site_version`. It follows any proof that waits here.
+    /// Records the robot's own `item` for the robot with the grant index `peer`, and queues what it asks for.
+    pub(super) fn record_sent_proof(
+        &mut self,
+        now: MonotonicTime,
+        (peer, peer_slot): (GrantIndex, Option<u32>),
+        item: &ProofItem,
+        origin: Origin,
+    ) {
+        let link = self.links.find_or_insert_link(now, peer);
+        (link.proof_sent_at, link.peer_slot) = (now, peer_slot.or(link.peer_slot));
+        link.needs_id = item.needs_grant || matches!(item.peer, PeerName::Id(_));
+        if !link.needs_id {
+            self.known_grants.insert(peer);
+        }
+        if origin == Origin::Forwarded {
+            return;
+        }
+        let is_retransmission = item.proof.kind == ProofKind::Retransmission;
+        let is_request = is_retransmission || item.proof.kind == ProofKind::Request;
+        let has_fresh_proof = link.get_proof(now, SYNC_PERIOD_MAX).is_some();
+        let is_due = is_request
+            && link.get_proof(now, KEY_PROOF_LIFETIME).is_some()
+            && (is_retransmission || !link.is_delivered());
+        if is_retransmission || is_request && !has_fresh_proof {
+            link.awaited_until = now + AWAIT_DURATION;
+        }
+        if is_due {
+            link.proof_state = ProofState::Urgent;
+            self.advance_deadline(now, Urgency::Spaced);
+        }
+        if item.needs_grant {
+            // A peer that has just sent a proof sends no answer for which the grant could wait.
+            let is_answer_expected = is_request && !has_fresh_proof;
+            let urgency = [Urgency::Spaced, Urgency::Held][usize::from(is_answer_expected)];
+            self.request_grant(now, peer, urgency);
+        }
+    }
+
+    /// Records the robot's own step of a key exchange, which ends with a proof from `peer`.
+    pub(super) fn record_sent_exchange(
+        &mut self,
+        now: MonotonicTime,
+        peer: GrantIndex,
+        needs_grant: bool,
+    ) {
+        let link = self.links.find_or_insert_link(now, peer);
+        (link.awaited_until, link.needs_id) = (now + AWAIT_DURATION, true);
+        if needs_grant {
+            self.request_grant(now, peer, Urgency::Held);
+        }
+    }
+
+    /// Queues the grant of `peer`, and its proof again under its ID.
+    pub(super) fn look_up_peer(&mut self, now: MonotonicTime, peer: GrantIndex) {
+        let link = self.links.find_or_insert_link(now, peer);
+        (link.needs_id, link.proof_state) = (true, ProofState::Urgent);
+        self.request_grant(now, peer, Urgency::Spaced);
+        self.advance_deadline(now, Urgency::Spaced);
+    }
+
+    /// Queues the grant of `peer`, unless the robot probably holds it.
+    pub(super) fn offer_grant(&mut self, now: MonotonicTime, peer: GrantIndex) {
+        if !self.known_grants.contains(peer) {
+            self.request_grant(now, peer, Urgency::Immediate);
+        }
+    }
+
+    /// Queues a step of a key exchange. A public key is not repeated for a request that has crossed it.
+    pub(super) fn push_exchange(
+        &mut self,
+        now: MonotonicTime,
+        peer: &RobotId,
+        message: ExchangeMessage,
+    ) {
+        if matches!(message, ExchangeMessage::PublicKey(_)) {
+            let mut keys = self.keys_in_transit.iter();
+            if keys.any(|(owner, seen_at)| owner == peer && now < *seen_at) {
+                return;
+            }
+            self.keys_in_transit
+                .push((peer.clone(), MonotonicTime::MAX));
+        }
+        let peer = peer.clone();
+        self.items.push(DeliveryItem::Exchange { peer, message });
+        self.advance_deadline(now, Urgency::Immediate);
+    }
+
+    /// Answers the robot's item with the notice that `peer` has no grant in `site_version`.
+    pub(super) fn refuse_item(
+        &mut self,
+        now: MonotonicTime,
+        peer: RobotId,
+        site_version: SiteVersion,
+    ) {
+        let is_repeated = self
+            .notices
+            .iter()
+            .any(|notice| notice.peer == peer && !notice.is_expired(now));
+        let item = DeliveryItem::Removed { peer, site_version };
+        if !is_repeated && !self.items.contains(&item) {
+            self.items.push(item);
+        }
+        self.advance_deadline(now, Urgency::Spaced);
+    }
+
+    /// Returns whether the robot holds a newer version than `site_version`, so that a notice is useless.
+    pub(super) fn is_ahead_of(&self, site_version: SiteVersion) -> bool {
+        self.site_version > site_version
+    }
+
+    /// Discards the proof of the removed robot with the grant index `peer`, and returns whether the
+    /// robot may trust one that this gateway delivered.
+    pub(super) fn retract_proof(&mut self, now: MonotonicTime, peer: GrantIndex) -> bool {
+        self.links.find_link(peer).is_some_and(|link| {
+            link.proof = None;
+            now < std::mem::take(&mut link.trusted_until)
+        })
+    }
+
+    /// Adds the notice that `peer` has no grant in `site_version`, which is repeated.
     pub(super) fn push_notice(
         &mut self,
         now: MonotonicTime,
@@ -152,78 +292,98 @@ impl Mailbox {
         self.advance_deadline(now, Urgency::Immediate);
     }
 
-    /// Returns when [`Self::take_deliveries`] is due.
-    pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        let repeat_time = self
-            .notices
-            .last()
-            .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
-            .filter(|&time| time > self.last_send_time);
-        self.item_deadline.into_iter().chain(repeat_time).min()
+    /// Counts the proofs and the grants that the reply to the last scheduled sync had.
+    pub(super) fn count_last_reply(&mut self) -> (u32, u32) {
+        self.links
+            .iter_links()
+            .fold((0, 0), |(proof_count, grant_count), (_, link)| {
+                (
+                    proof_count + u32::from(link.proof_state == ProofState::InLastReply),
+                    grant_count + u32::from(link.grant_state == GrantState::InLastReply),
+                )
+            })
     }
 
-    /// Passes the echo and the items to `send_delivery`, in one datagram unless notices need more.
-    pub(super) fn take_deliveries(
-        &mut self,
-        now: MonotonicTime,
-        catalog: &Catalog,
-        mut send_delivery: impl FnMut(Option<RelayTimestamp>, &EncodedItems),
-    ) {
-        (self.item_deadline, self.last_send_time) = (None, now);
-        let echo = self.last_batch.and_then(|(arrival_time, timestamp)| {
-            let age = now.saturating_duration_since(arrival_time);
-            (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
-        });
-        self.in_transit.retain_mut(|(_, seen_at)| {
-            *seen_at = (now + 2 * self.spacing).min(*seen_at);
-            now < *seen_at
-        });
-        self.notices.retain_mut(|notice| {
-            now < *notice.first_send_time.get_or_insert(now) + KEY_PROOF_LIFETIME
-        });
-        for notice in &self.notices {
-            let item = DeliveryItem::Removed {
-                peer: notice.peer.clone(),
-                site_version: notice.site_version,
-            };
-            while !self.items.try_push(&item) {
-                send_delivery(echo, &self.items);
-                self.items.clear();
+    /// Ends the last scheduled sync. If its reply `is_lost`, the next has its proofs and grants again.
+    pub(super) fn end_last_reply(&mut self, is_lost: bool) {
+        for (_, link) in self.links.iter_links() {
+            if link.proof_state == ProofState::InLastReply {
+                link.proof_state =
+                    [ProofState::Delivered, ProofState::Stored][usize::from(is_lost)];
+            }
+            if link.grant_state == GrantState::InLastReply {
+                link.grant_state = [GrantState::Idle, GrantState::Due][usize::from(is_lost)];
             }
         }
-        if let Some(item) = self.create_chain_values(catalog)
-            && self.items.try_push(&item)
-        {
-            self.chain_signers = 0;
+    }
+
+    /// Holds `reply` until each introduced peer that sent a pose in the last `period` has sent the next.
+    pub(super) fn hold_reply(
+        &mut self,
+        now: MonotonicTime,
+        mut reply: PendingReply,
+        period: Duration,
+    ) {
+        for &peer in &reply.introductions {
+            if let Some(link) = self.links.find_link(peer)
+                && link.get_proof(now, period / 2).is_none()
+                && (link.get_proof(now, period * 5 / 2)).is_some_and(|proof| proof.pose.is_some())
+            {
+                link.is_pose_expected = true;
+                self.missing_pose_count += 1;
+            }
         }
-        send_delivery(echo, &self.items);
-        self.items.clear();
+        (reply.deadline, reply.late_pose_duration) = (now + REPLY_HOLD_MAX, period / 2);
+        self.held_reply = Some(Box::new(reply));
+    }
+
+    /// Removes the reply that is held, so that the caller sends it.
+    pub(super) fn take_held_reply(&mut self) -> Option<Box<PendingReply>> {
+        self.held_reply.take()
+    }
+
+    /// Returns when the next delivery is due.
+    pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
+        let repeat_time = (self.notices.last())
+            .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
+            .filter(|&time| time > self.last_send_time);
+        let push_time = match self.items.len() {
+            ..ITEM_COUNT_MAX => self.push_deadline,
+            _ => Some(MonotonicTime::ZERO),
+        };
+        [push_time, repeat_time, self.get_reply_deadline()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub(super) fn get_reply_deadline(&self) -> Option<MonotonicTime> {
+        let deadline = self.held_reply.as_ref()?.deadline;
+        Some(if self.missing_pose_count == 0 {
+            MonotonicTime::ZERO
+        } else {
+            deadline
+        })
+    }
+
+    /// Queues the grant of `peer`, unless the last one has crossed the robot's request.
+    fn request_grant(&mut self, now: MonotonicTime, peer: GrantIndex, urgency: Urgency) {
+        let link = self.links.find_or_insert_link(now, peer);
+        if link.grant_sent_at + 2 * self.spacing <= now {
+            link.grant_state = GrantState::Due;
+            self.advance_deadline(now, urgency);
+        }
     }
 
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {
         let deadline = match urgency {
             Urgency::Immediate => now,
             Urgency::Spaced => now.max(self.last_send_time + self.spacing),
-            Urgency::Held => now + HOLD_DURATION_MAX,
+            Urgency::Held => now + PUSH_DELAY_MAX,
         };
-        self.item_deadline = Some(
-            self.item_deadline
+        self.push_deadline = Some(
+            self.push_deadline
                 .map_or(deadline, |other| other.min(deadline)),
         );
-    }
-
-    fn create_chain_values(&self, catalog: &Catalog) -> Option<DeliveryItem> {
-        if self.chain_signers == 0 {
-            return None;
-        }
-        let offer = catalog.find_offer_of_version(self.site_version)?;
-        let links = offer
-            .iter_links()
-            .filter(|(replica, _)| self.chain_signers >> replica.0 & 1 == 1);
-        let links = Vec::from_iter(links);
-        (!links.is_empty()).then_some(DeliveryItem::ChainValues {
-            site_version: self.site_version,
-            links,
-        })
     }
 }

@@ -1,238 +1,144 @@
 //! The sessions of robots with this gateway process, which all responders share.
 //!
 //! Only the key of a grant opens a session, and a robot has one. That bounds the table.
+//!
+//! # Locks
+//!
+//! A thread locks the catalog, then the directory, then one session, and then cells of the path grid. It
+//! never holds two sessions, so a sync locks its sender, each recipient, and its sender again. Each thread
+//! has its own queue of deadlines, so threads meet only where their robots do.
 
+mod alignment;
 mod clones;
-mod forwarding;
+mod directory;
+mod introductions;
+mod links;
 mod mailbox;
+mod notices;
+mod outages;
 mod replay;
 mod routes;
+mod session;
+mod syncs;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::hint::black_box;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use ml_kem::Encapsulate;
 use ml_kem::ml_kem_512::EncapsulationKey;
+use parking_lot::{Mutex, RwLock};
 use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Welcome,
+    HandshakeReply, Hello, SessionHeader, SessionKey, SessionReply, Welcome,
 };
-use qlease_core::status::{Report, ReportedStatus};
-use qlease_core::{Digest, MonotonicTime, RobotId, SiteVersion};
+use qlease_core::status::ReportedStatus;
+use qlease_core::{Digest, Grant, MonotonicTime, RobotId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use slab::Slab;
-use smallvec::SmallVec;
 
-use self::clones::CloneDetector;
-use self::forwarding::{MailboxDeadlines, SenderState};
-use self::mailbox::Mailbox;
-use self::replay::ReplayFilter;
-use self::routes::{ADDRESS_LIFETIME, RouteShare, RouteTable};
-use crate::catalog::Site;
+use self::directory::SessionDirectory;
+use self::introductions::PathGrid;
+use self::outages::OutageEstimator;
+use self::session::Session;
+pub(crate) use self::session::{AuthenticationError, DeliveryContext, DeliveryQueue, Sender};
+use crate::catalog::{Catalog, Site};
 use crate::{AddressPair, Outbox};
 
 /// How long the state of a robot without a grant outlives its last datagram.
 const RETENTION_DURATION: Duration = Duration::from_secs(600);
 
-/// The robot that sent an authentic session datagram.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Sender {
-    session_id: SessionId,
-    /// A version in which the robot has no grant. It keeps its session, to learn and report that.
-    pub(crate) removal_version: Option<SiteVersion>,
-    address: AddressPair,
-    pub(crate) route: RouteShare,
-}
-
-/// Why a session datagram has no [`Sender`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum AuthenticationError {
-    UnknownSession,
-    InvalidTag,
-    Replay,
-    /// The robot sent the datagram to another gateway, which forwarded it.
-    Forwarded,
-}
-
-#[derive(Debug)]
-struct Session {
-    /// Its key in [`SessionTable::sessions`].
-    slot: usize,
-    robot: RobotId,
-    key_hash: Digest,
-    key: SessionKey,
-    /// The newest version in which the robot is known to have a grant. It saves renewals a cache miss.
-    granted_version: Option<SiteVersion>,
-    /// For the key exchanges of the robot, which then need not send it.
-    public_key: Box<[u8; 800]>,
-    /// Retained so that a repeated hello costs one hash and no encapsulation.
-    ciphertext: Box<[u8; 768]>,
-    /// The latest report, with its arrival time.
-    report: Option<(MonotonicTime, Report)>,
-    replay_filter: ReplayFilter,
-    clone_detector: CloneDetector,
-    last_use_time: MonotonicTime,
-    routes: RouteTable,
-    /// The route of the latest batch. Its echo describes the round trip of no other.
-    batch_route_index: u8,
-    /// Until when the robot is known to send to this host's own IP address, and not to a translated one.
-    addressed_directly_until: MonotonicTime,
-    sent: SenderState,
-    mailbox: Mailbox,
-}
-
-impl Session {
-    /// Returns a version in which the robot has no grant, if there is one. Fails if its key was replaced.
-    fn check_grant(&mut self, site: &Site) -> Result<Option<SiteVersion>, AuthenticationError> {
-        let version = site.get_version();
-        if self.granted_version != Some(version) {
-            match site.get_grant(&self.robot) {
-                Some(grant) if grant.key_hash == self.key_hash => {
-                    self.granted_version = Some(version)
-                }
-                Some(_) => return Err(AuthenticationError::UnknownSession),
-                None => return Ok(Some(version)),
-            }
-        }
-        Ok(site.deletions.find_uncertified(&self.robot))
-    }
-
-    fn has_route(&self, now: MonotonicTime) -> bool {
-        self.routes.iter_addresses(now).next().is_some()
-    }
-}
+/// The most deliveries for each call, so that those of a large site alternate with renewals.
+const DELIVERY_COUNT_MAX: usize = 128;
 
 #[derive(Debug)]
 pub(crate) struct SessionTable {
     /// The destination of the datagrams without an [`AddressPair::local_ip`].
     pub(crate) listen_ip: Option<IpAddr>,
-    sessions: Slab<Session>,
-    /// The keys of `sessions`. Small entries keep these maps in the CPU cache.
-    slots_by_id: HashMap<SessionId, usize>,
-    slots_by_robot: HashMap<RobotId, usize>,
-    deadlines: MailboxDeadlines,
+    directory: RwLock<SessionDirectory>,
+    paths: PathGrid,
+    outages: OutageEstimator,
     /// How many of the site's deletions have had their notices queued.
-    notified_deletion_count: usize,
+    notified_deletion_count: AtomicUsize,
     encapsulation_seed: Digest,
-    next_sweep_time: MonotonicTime,
+    next_sweep_time: Mutex<MonotonicTime>,
 }
 
 impl SessionTable {
     pub(crate) fn new(seed: [u8; 32]) -> Self {
         Self {
             listen_ip: None,
-            sessions: Slab::new(),
-            slots_by_id: HashMap::new(),
-            slots_by_robot: HashMap::new(),
-            deadlines: BTreeSet::new(),
-            notified_deletion_count: 0,
+            directory: RwLock::default(),
+            paths: PathGrid::default(),
+            outages: OutageEstimator::default(),
+            notified_deletion_count: AtomicUsize::new(0),
             encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
-            next_sweep_time: MonotonicTime::ZERO,
+            next_sweep_time: Mutex::default(),
         }
     }
 
     /// Returns the welcome for `hello`, if its robot has a grant for its key.
     pub(crate) fn open_session(
-        &mut self,
+        &self,
         now: MonotonicTime,
         site: &Site,
         hello: &Hello,
     ) -> Option<HandshakeReply> {
-        let (robot, public_key) = (&hello.robot, &*hello.public_key);
-        let key_hash = site.get_grant(robot)?.key_hash;
-        if key_hash != compute_robot_key_hash(public_key) {
+        let grant = site.get_grant(&hello.robot)?;
+        if grant.key_hash != compute_robot_key_hash(&*hello.public_key) {
             return None;
         }
-        if self.find_session(site, robot).is_none() {
-            self.evict_unused_sessions(now, site);
-            self.insert_session(now, robot, key_hash, public_key)?;
-        }
-        let session = self.find_session(site, robot)?;
-        let welcome = Welcome {
-            request_id: hello.request_id,
-            last_sequence: session.replay_filter.get_highest_sequence(),
+        let create_welcome = |directory: &SessionDirectory| {
+            let mut session = directory.lock_by_robot(&hello.robot)?;
+            session.check_grant(site).ok()?;
+            let welcome = Welcome {
+                request_id: hello.request_id,
+                last_sequence: session.replay_filter.get_highest_sequence(),
+            };
+            Some(HandshakeReply::Welcome {
+                welcome,
+                ciphertext: session.ciphertext.clone(),
+                tag: session.key.compute_welcome_tag(&welcome),
+            })
         };
-        Some(HandshakeReply::Welcome {
-            welcome,
-            ciphertext: session.ciphertext.clone(),
-            tag: session.key.compute_welcome_tag(&welcome),
-        })
-    }
-
-    /// Loads the fields that [`Self::authenticate_datagram`] uses into the CPU cache.
-    pub(crate) fn prefetch_sessions(&self, session_ids: impl Iterator<Item = SessionId>) {
-        let slots = session_ids.filter_map(|session_id| self.slots_by_id.get(&session_id));
-        for slot in SmallVec::<[_; 32]>::from_iter(slots.copied()) {
-            let session = &self.sessions[slot];
-            black_box((
-                session.granted_version,
-                session.key.clone(),
-                session.replay_filter.get_highest_sequence(),
-                session.clone_detector.is_key_cloned(session.last_use_time),
-                session.has_route(session.last_use_time),
-            ));
+        if let Some(welcome) = create_welcome(&self.directory.read()) {
+            return Some(welcome);
         }
+        self.evict_unused_sessions(now, site);
+        let session = self.create_session(now, grant, &hello.public_key)?;
+        let mut directory = self.directory.write();
+        // Another thread may have opened the session meanwhile.
+        create_welcome(&directory).or_else(|| {
+            self.remove_session(&mut directory, &hello.robot);
+            directory.insert_session(session);
+            create_welcome(&directory)
+        })
     }
 
     /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`.
     pub(crate) fn authenticate_datagram(
-        &mut self,
+        &self,
         now: MonotonicTime,
         site: &Site,
         address: AddressPair,
         header: SessionHeader,
         datagram: &[u8],
     ) -> Result<Sender, AuthenticationError> {
-        let slot = self.slots_by_id.get(&header.session_id);
-        let session = &mut self.sessions[*slot.ok_or(AuthenticationError::UnknownSession)?];
-        let removal_version = session.check_grant(site)?;
-        if !session.key.verify_datagram(datagram) {
-            return Err(AuthenticationError::InvalidTag);
-        }
-        // A faulty gateway can pass a robot's hello on, and would then be its address here. Its
-        // datagrams are refused first, so that they evict no replay window.
-        let local_ip = address.local_ip.or(self.listen_ip);
-        let is_direct =
-            local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash);
-        if !is_direct && now < session.addressed_directly_until {
-            return Err(AuthenticationError::Forwarded);
-        }
-        if !session
-            .replay_filter
-            .admit_sequence(address.remote, header.sequence)
-        {
-            return Err(AuthenticationError::Replay);
-        }
-        if is_direct {
-            session.addressed_directly_until = now + ADDRESS_LIFETIME;
-        }
-        if session
-            .clone_detector
-            .record_instance(now, header.instance_id)
-        {
-            session.mailbox.clear_sent_grants();
-        }
-        session.last_use_time = now;
-        Ok(Sender {
-            session_id: header.session_id,
-            removal_version,
-            address,
-            route: session
-                .routes
-                .record_request(now, address, header.destination_hash, is_direct),
-        })
+        let (directory, local_ip) = (self.directory.read(), address.local_ip.or(self.listen_ip));
+        let session = directory.lock_by_id(header.session_id);
+        let mut session = session.ok_or(AuthenticationError::UnknownSession)?;
+        session.authenticate_datagram(now, site, (address, local_ip), header, datagram)
     }
 
     /// Counts the robots with a grant in `site` to which key proofs can be delivered.
     pub(crate) fn count_active_sessions(&self, now: MonotonicTime, site: &Site) -> usize {
-        let is_active = |(_, session): &(_, &Session)| {
+        let is_active = |session: &mut Session| {
             session.has_route(now) && site.get_grant(&session.robot).is_some()
         };
-        self.sessions.iter().filter(is_active).count()
+        self.map_sessions(|session| is_active(session).then_some(()))
+            .count()
     }
 
     /// Returns whether a recent session datagram of `robot` came from `source_ip`.
@@ -242,26 +148,19 @@ impl SessionTable {
         robot: &RobotId,
         source_ip: IpAddr,
     ) -> bool {
-        self.slots_by_robot.get(robot).is_some_and(|&slot| {
-            let mut addresses = self.sessions[slot].routes.iter_addresses(now);
-            addresses.any(|(_, address)| address.remote.ip() == source_ip)
-        })
-    }
-
-    pub(crate) fn find_robot(&self, sender: Sender) -> Option<RobotId> {
-        Some(self.sessions[self.find_slot(sender)?].robot.clone())
-    }
-
-    pub(crate) fn store_report(&mut self, now: MonotonicTime, sender: Sender, report: Report) {
-        if let Some(slot) = self.find_slot(sender) {
-            self.sessions[slot].report = Some((now, report));
-        }
+        self.directory
+            .read()
+            .lock_by_robot(robot)
+            .is_some_and(|session| {
+                let mut addresses = session.routes.iter_addresses(now);
+                addresses.any(|(_, address)| address.remote.ip() == source_ip)
+            })
     }
 
     /// Returns the latest report of `robot`, or of every robot. It omits one from a replaced key,
     /// whose robot can no longer report that it has slowed down.
     pub(crate) fn list_reports(
-        &mut self,
+        &self,
         now: MonotonicTime,
         site: &Site,
         robot: Option<&RobotId>,
@@ -277,111 +176,136 @@ impl SessionTable {
             };
             Some((session.robot.clone(), status))
         };
-        match robot {
-            Some(robot) => Vec::from_iter(
-                self.slots_by_robot
-                    .get(robot)
-                    .and_then(|&slot| convert_session(&mut self.sessions[slot])),
-            ),
-            None => self
-                .sessions
-                .iter_mut()
-                .filter_map(|(_, session)| convert_session(session))
-                .collect(),
-        }
+        let Some(robot) = robot else {
+            return self.map_sessions(convert_session).collect();
+        };
+        let directory = self.directory.read();
+        Vec::from_iter(
+            directory
+                .lock_by_robot(robot)
+                .and_then(|mut session| convert_session(&mut session)),
+        )
     }
 
     /// Returns the robots whose key several processes have recently used at once.
     pub(crate) fn list_cloned_robots(&self, now: MonotonicTime) -> BTreeSet<RobotId> {
-        self.sessions
-            .iter()
-            .filter(|(_, session)| session.clone_detector.is_key_cloned(now))
-            .map(|(_, session)| session.robot.clone())
-            .collect()
+        let find_clone = |session: &mut Session| {
+            session
+                .clone_detector
+                .is_key_cloned(now)
+                .then(|| session.robot.clone())
+        };
+        self.map_sessions(find_clone).collect()
     }
 
     /// Sends `reply`, which must fit one datagram, to `recipient`.
-    pub(crate) fn send_reply(&self, recipient: Sender, reply: &SessionReply, outbox: &mut Outbox) {
-        if let Some(slot) = self.find_slot(recipient) {
+    pub(crate) fn send_reply(&self, recipient: &Sender, reply: &SessionReply, outbox: &mut Outbox) {
+        if let Some(session) = self
+            .directory
+            .read()
+            .lock_by_id(recipient.header.session_id)
+        {
             outbox.write_burst(recipient.address, |output| {
-                self.sessions[slot].key.encode_reply(reply, output)
+                session.key.encode_reply(reply, output)
             });
         }
     }
 
-    /// Another thread may have removed the session since it authenticated `sender`.
-    fn find_slot(&self, sender: Sender) -> Option<usize> {
-        self.slots_by_id.get(&sender.session_id).copied()
+    /// Returns when [`Self::send_due_deliveries`] is next due on the thread of `queue`.
+    pub(crate) fn poll_timeout(
+        &self,
+        catalog: &Catalog,
+        queue: &DeliveryQueue,
+    ) -> Option<MonotonicTime> {
+        if self.has_new_deletions(catalog) {
+            return Some(MonotonicTime::ZERO);
+        }
+        queue
+            .deadlines
+            .peek()
+            .map(|Reverse((deadline, _))| *deadline)
     }
 
-    /// Finds the session of `robot`, unless its key was replaced.
-    fn find_session(&mut self, site: &Site, robot: &RobotId) -> Option<&mut Session> {
-        let session = &mut self.sessions[*self.slots_by_robot.get(robot)?];
-        session.check_grant(site).is_ok().then_some(session)
+    pub(crate) fn send_due_deliveries(&self, context: &mut DeliveryContext) {
+        let (now, directory) = (context.now, self.directory.read());
+        self.queue_notices(&directory, context);
+        for _ in 0..DELIVERY_COUNT_MAX {
+            let deadlines = &mut context.queue.deadlines;
+            let Some(&Reverse((deadline, slot))) =
+                deadlines.peek().filter(|entry| entry.0.0 <= now)
+            else {
+                return;
+            };
+            deadlines.pop();
+            if let Some(mut session) = directory.lock_slot(slot)
+                && session.queued_deadline == deadline
+            {
+                session.queued_deadline = MonotonicTime::MAX;
+                let is_due =
+                    |deadline: Option<MonotonicTime>| deadline.is_some_and(|time| time <= now);
+                let mailbox = &mut session.mailbox;
+                if is_due(mailbox.get_reply_deadline()) {
+                    let reply = mailbox.take_held_reply().map(|reply| *reply);
+                    session.send_deliveries(context, reply);
+                } else if is_due(mailbox.get_deadline()) {
+                    session.send_deliveries(context, None);
+                }
+                session.queue_deadline(context.queue);
+            }
+        }
     }
 
-    fn insert_session(
-        &mut self,
+    /// Locks the directory for one session at a time, so that a hello never waits for a whole site.
+    fn map_sessions<T>(
+        &self,
+        mut convert: impl FnMut(&mut Session) -> Option<T>,
+    ) -> impl Iterator<Item = T> {
+        let slots = 0..self.directory.read().get_slot_limit();
+        slots.filter_map(move |slot| convert(&mut *self.directory.read().lock_slot(slot)?))
+    }
+
+    fn create_session(
+        &self,
         now: MonotonicTime,
-        robot: &RobotId,
-        key_hash: Digest,
+        grant: &Grant,
         public_key: &[u8; 800],
-    ) -> Option<()> {
+    ) -> Option<Session> {
         // The time makes the key of an evicted session useless, and so its recorded datagrams.
         let seed = Digest::compute(
             "qlease/status-encapsulation",
-            &(self.encapsulation_seed, robot, key_hash, now.as_micros()),
+            &(
+                self.encapsulation_seed,
+                &grant.robot,
+                grant.key_hash,
+                now.as_micros(),
+            ),
         );
         let (ciphertext, shared_secret) = EncapsulationKey::new(public_key.into())
             .ok()?
             .encapsulate_with_rng(&mut ChaCha20Rng::from_seed(seed.0));
-        if let Some(&slot) = self.slots_by_robot.get(robot) {
-            self.remove_session(slot);
-        }
-        let session = Session {
-            slot: self.sessions.vacant_key(),
-            robot: robot.clone(),
-            key_hash,
-            key: SessionKey::new(&shared_secret.into()),
-            public_key: Box::new(*public_key),
-            ciphertext: Box::new(ciphertext.into()),
-            report: None,
-            replay_filter: ReplayFilter::default(),
-            clone_detector: CloneDetector::default(),
-            last_use_time: now,
-            routes: RouteTable::default(),
-            batch_route_index: 0,
-            granted_version: None,
-            addressed_directly_until: MonotonicTime::ZERO,
-            sent: SenderState::default(),
-            mailbox: Mailbox::default(),
-        };
-        let (session_id, slot) = (session.key.get_id(), self.sessions.insert(session));
-        self.slots_by_id.insert(session_id, slot);
-        self.slots_by_robot.insert(robot.clone(), slot);
-        Some(())
+        let key = SessionKey::new(&shared_secret.into());
+        Some(Session::new(now, grant, public_key, ciphertext.into(), key))
     }
 
-    fn remove_session(&mut self, slot: usize) {
-        let session = self.sessions.remove(slot);
-        self.slots_by_id.remove(&session.key.get_id());
-        self.slots_by_robot.remove(&session.robot);
-        if let Some(deadline) = session.mailbox.get_deadline() {
-            self.deadlines.remove(&(deadline, slot));
+    fn remove_session(&self, directory: &mut SessionDirectory, robot: &RobotId) {
+        if let Some(mut session) = directory.remove_session(robot) {
+            self.paths.replace_path(&mut session.path, None);
         }
     }
 
-    fn evict_unused_sessions(&mut self, now: MonotonicTime, site: &Site) {
-        if now < self.next_sweep_time {
+    fn evict_unused_sessions(&self, now: MonotonicTime, site: &Site) {
+        let mut next_sweep_time = self.next_sweep_time.lock();
+        if now < *next_sweep_time {
             return;
         }
-        self.next_sweep_time = now + RETENTION_DURATION;
-        let unused_slots = self.sessions.iter_mut().filter_map(|(slot, session)| {
+        *next_sweep_time = now + RETENTION_DURATION;
+        drop(next_sweep_time);
+        let unused_robots = self.map_sessions(|session| {
             let is_idle = now >= session.last_use_time + RETENTION_DURATION;
-            (is_idle && session.check_grant(site) != Ok(None)).then_some(slot)
+            (is_idle && session.check_grant(site) != Ok(None)).then(|| session.robot.clone())
         });
-        for slot in Vec::from_iter(unused_slots) {
-            self.remove_session(slot);
+        for robot in Vec::from_iter(unused_robots) {
+            self.remove_session(&mut self.directory.write(), &robot);
         }
     }
 }

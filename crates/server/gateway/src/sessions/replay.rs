@@ -1,12 +1,20 @@
 //! Sliding windows of sequence numbers, as in IPsec (RFC 4303, section 3.4.3).
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
+use qlease_core::MonotonicTime;
 use smallvec::SmallVec;
 
 /// The addresses of one robot that have a window. A replay from an earlier address needs that
 /// address's cookie, which expires after an hour.
 const WINDOW_COUNT_MAX: usize = 8;
+
+/// The most sets by which a forwarded one may be late.
+const SET_COUNT_MAX: usize = 8;
+/// How long sequences count after the last admitted set. The proofs of earlier sets have then expired,
+/// and a robot whose clock was set back is heard again.
+const SET_HISTORY_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 struct Window {
@@ -60,6 +68,59 @@ impl ReplayFilter {
         window.admitted_mask |= new_bit;
         new_bit != 0
     }
+}
+
+/// Admits each of a robot's proof sets once, although the radio and the gateways reorder them.
+#[derive(Debug, Default)]
+pub(super) struct ForwardedSetFilter {
+    /// The highest sequences, in ascending order.
+    sequences: SmallVec<[u32; SET_COUNT_MAX]>,
+    /// The sequence of the newest set that the robot has sent here itself.
+    direct_sequence: Option<u32>,
+    expiry: MonotonicTime,
+}
+
+impl ForwardedSetFilter {
+    /// Records the sequence of a forwarded set, and returns whether it is new.
+    pub(super) fn admit_sequence(&mut self, now: MonotonicTime, sequence: u32) -> bool {
+        if now >= self.expiry {
+            *self = Self::default();
+        }
+        let older_count = self
+            .sequences
+            .iter()
+            .filter(|&&other| is_after(sequence, other))
+            .count();
+        let is_full = self.sequences.len() == SET_COUNT_MAX;
+        if self.sequences.contains(&sequence) || is_full && older_count == 0 {
+            return false;
+        }
+        if is_full {
+            self.sequences.remove(0);
+        }
+        self.sequences
+            .insert(older_count - usize::from(is_full), sequence);
+        self.expiry = now + SET_HISTORY_DURATION;
+        true
+    }
+
+    pub(super) fn record_direct_sequence(&mut self, now: MonotonicTime, sequence: u32) {
+        (self.direct_sequence, self.expiry) = (Some(sequence), now + SET_HISTORY_DURATION);
+    }
+
+    /// Returns whether no set after `sequence` has arrived, forwarded or directly.
+    pub(super) fn is_newest(&self, sequence: u32) -> bool {
+        let mut newest = self
+            .sequences
+            .last()
+            .into_iter()
+            .chain(&self.direct_sequence);
+        !newest.any(|&other| is_after(other, sequence))
+    }
+}
+
+fn is_after(sequence: u32, other: u32) -> bool {
+    sequence.wrapping_sub(other).cast_signed() > 0
 }
 
 #[cfg(test)]

@@ -18,7 +18,8 @@ const CHAIN_DURATION_MIN: Duration = Duration::from_millis(2 * ATTESTATION_INTER
 /// Exceeds the signatures of every suite. A clock reading is free, so it must not be padded.
 const SIGNATURE_SIZE_MAX: usize = 4 << 10;
 
-/// The early restarts of a chain that one connection may have. Version 0.2 does not rule them out.
+/// The early restarts of a chain that one connection may have. With none, robots would download the
+/// attestation that causes the suspension, because its replica would still rank as a stable signer.
 const RESTART_COUNT_MAX: u64 = 2;
 
 /// Why a feed is suspended. All but the last prove that its replica is faulty.

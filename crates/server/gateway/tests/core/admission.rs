@@ -80,7 +80,7 @@ fn send_discovery_request(harness: &mut Harness, query: DiscoveryQuery) -> Outco
 /// Probes for the directory from the harness's address with a valid cookie.
 fn request_directory(harness: &mut Harness) -> Outcome {
     let query = Query::Document(DocumentQuery::Directory);
-    let mut request = harness.create_request(query, Selection::Probe);
+    let mut request = harness.create_request(query, Selection::Nothing);
     request.cookie = Cookie::default();
     let (_, outbox) =
         harness.send_datagram(&codec::encode(&RobotMessage::Request(request.clone())));
@@ -101,9 +101,7 @@ fn robots_behind_one_address_each_have_a_bounded_budget_for_discovery() {
     for index in 0..40 {
         fleet.harness.address = (NAT_IP, index as u16).into();
         request_directory(&mut fleet.harness);
-        let request = SessionRequest::KeepAlive {
-            needs_confirmation: false,
-        };
+        let request = SessionRequest::Sync(Default::default());
         let (_, outbox) = {
             let datagram = fleet.encode_request(index, &request);
             fleet.harness.send_datagram(&datagram)
@@ -114,7 +112,7 @@ fn robots_behind_one_address_each_have_a_bounded_budget_for_discovery() {
         };
         fleet.sessions[index as usize].1.cookie = reply.cookie;
         let datagram = fleet.encode_request(index, &request);
-        assert_eq!(fleet.harness.send_datagram(&datagram).0, Outcome::Status);
+        assert_eq!(fleet.harness.send_datagram(&datagram).0, Outcome::Relay);
     }
     let harness = &mut fleet.harness;
     let mut count_replies = |ip, index, request_count| {

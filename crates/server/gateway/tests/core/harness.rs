@@ -68,8 +68,12 @@ impl TestRobot {
 impl Harness {
     /// Creates a connected gateway of an empty site that no replica has attested.
     pub(crate) fn new(cluster: TestCluster) -> Self {
+        Self::with_seed(cluster, 1)
+    }
+
+    pub(crate) fn with_seed(cluster: TestCluster, seed: u8) -> Self {
         let site = SiteId::from_name("north");
-        let mut gateway = Gateway::new(site, cluster.bundle.clone(), [1; 32]);
+        let mut gateway = Gateway::new(site, cluster.bundle.clone(), [seed; 32]);
         cluster
             .bundle
             .iter_replica_ids()

@@ -3,11 +3,12 @@
 use qlease_core::feed::FeedMessage;
 use qlease_core::radio::Selection;
 use qlease_core::session::ProofKind::{Answer, Refresh, Request};
-use qlease_core::session::{Batch, SessionRequest};
+use qlease_core::session::{PeerName, ProofItem, SessionRequest};
 use qlease_core::{Grant, GrantIndex, SiteVersion};
+use qlease_fixtures::create_grant;
 
 use crate::harness::{ALL, TestRobot};
-use crate::scripted_fleet::{ScriptedFleet, create_keyed_grant};
+use crate::scripted_fleet::{ScriptedFleet, create_keyed_grant, create_proof_item};
 
 #[test]
 fn notice_goes_twice_to_the_robot_and_the_holders_of_its_proofs_even_if_revoked() {
@@ -18,13 +19,9 @@ fn notice_goes_twice_to_the_robot_and_the_holders_of_its_proofs_even_if_revoked(
     fleet.take_deliveries(1000);
     fleet.send_proof(0, 2, Refresh);
     fleet.harness.revoke_grants(0..2);
-    let mut expected = [
-        "0: Removed 0 v2",
-        "1: Removed 0 v2, Removed 1 v2",
-        "2: Refresh 0, Removed 0 v2",
-    ];
+    // Robot 2 has not been sent the proof, and never is.
+    let expected = ["0: Removed 0 v2", "1: Removed 0 v2, Removed 1 v2"];
     fleet.assert_deliveries(0, &expected);
-    expected[2] = "2: Removed 0 v2";
     fleet.assert_deliveries(59, &[]);
     fleet.assert_deliveries(1, &expected);
     fleet.assert_deliveries(5000, &[]);
@@ -36,15 +33,11 @@ fn notice_is_in_every_delivery_until_it_is_acknowledged_or_the_proof_has_expired
     for holder in [1, 2] {
         fleet.send_proof(0, holder, Answer);
     }
+    fleet.take_deliveries(0);
     fleet.harness.revoke_grants(0..1);
     fleet.take_deliveries(1000);
-    fleet.send_batch(
-        1,
-        Batch {
-            notice_version: SiteVersion(2),
-            ..Batch::default()
-        },
-    );
+    fleet.template.notice_version = SiteVersion(2);
+    fleet.send_items(1, []);
     for expected in ["2: Answer 3, Removed 0 v2", "2: Answer 3"] {
         for holder in [1, 2] {
             fleet.send_proof(3, holder, Answer);
@@ -60,18 +53,19 @@ fn items_from_and_for_a_removed_robot_get_a_notice_in_reply() {
     fleet.take_deliveries(3000);
     fleet.send_proof(0, 1, Request);
     fleet.send_proof(1, 0, Request);
-    fleet.send_proof(1, 9, Request);
+    let peer = PeerName::Id(create_grant(9).robot);
+    fleet.send_items(
+        1,
+        [ProofItem {
+            peer,
+            ..create_proof_item(9, Request)
+        }],
+    );
     fleet.assert_deliveries(0, &["0: Removed 0 v2", "1: Removed 0 v2, Removed 9 v2"]);
     let request = fleet
         .harness
         .create_request(TestRobot::new(0).create_query(), Selection::All);
-    fleet.send_request(
-        0,
-        &SessionRequest::Object {
-            request,
-            options: Default::default(),
-        },
-    );
+    fleet.send_request(0, &SessionRequest::Object(request));
     fleet.assert_deliveries(1000, &["0: Removed 0 v2"]);
 }
 
@@ -102,9 +96,9 @@ fn notice_needs_equal_updates_of_three_replicas_but_no_certificate() {
             .unwrap();
     }
     fleet.assert_deliveries(100, &["0: Removed 0 v2"; 2]);
-    // The reply to the batch, and the unacknowledged notice.
+    // The unacknowledged notice answers the sync.
     fleet.send_proof(0, 1, Answer);
-    fleet.assert_deliveries(0, &["0: Removed 0 v2, Removed 0 v2"]);
+    fleet.assert_deliveries(0, &["0: Removed 0 v2"]);
     fleet.harness.send_attestations(2..7);
     fleet.assert_deliveries(1000, &[]);
 }
@@ -124,24 +118,25 @@ fn robot_that_keeps_a_grant_causes_no_notice() {
     ] {
         let mut fleet = ScriptedFleet::new(2);
         fleet.send_proof(0, 1, Answer);
+        fleet.assert_deliveries(0, &["1: Answer 0"]);
         let update = fleet.harness.commit_version(0..1, [grant]);
         fleet.harness.publish_update(ALL, &update);
-        fleet.assert_deliveries(1000, &["1: Answer 0"]);
+        fleet.assert_deliveries(1000, &[]);
     }
 }
 
 #[test]
 fn notices_beyond_one_datagram_all_arrive() {
-    let mut fleet = ScriptedFleet::new(101);
-    for sender in 1..101 {
+    let mut fleet = ScriptedFleet::new(151);
+    for sender in 1..151 {
         fleet.send_proof(sender, 0, Answer);
     }
     fleet.take_deliveries(0);
-    fleet.harness.revoke_grants(1..101);
+    fleet.harness.revoke_grants(1..151);
     let mut deliveries = fleet.take_deliveries(0);
     deliveries.retain(|(recipient, _)| *recipient == 0);
     let item_counts = Vec::from_iter(deliveries.iter().map(|(_, delivery)| delivery.items.len()));
-    assert_eq!((item_counts.len(), item_counts.iter().sum()), (2, 100));
+    assert_eq!((item_counts.len(), item_counts.iter().sum()), (2, 150));
 }
 
 #[test]

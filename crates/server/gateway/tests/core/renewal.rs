@@ -3,13 +3,13 @@
 use qlease_core::radio::{
     FRAGMENT_PAYLOAD_SIZE, GatewayMessage, RefusalReason, Request, Selection, decode_lease_object,
 };
-use qlease_core::session::{RenewalOptions, SessionRequest};
+use qlease_core::session::{LeaseRequest, SessionRequest, Sync};
 use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, ZoneId};
 use qlease_fixtures::create_grant;
 use qlease_gateway::NotReady;
 
 use crate::harness::{ALL, Harness, TestRobot};
-use crate::scripted_fleet::ScriptedFleet;
+use crate::scripted_fleet::{ScriptedFleet, create_lease_request};
 
 #[test]
 fn unchanged_site_renews_with_one_summary() {
@@ -121,7 +121,7 @@ fn superseded_object_is_retransmitted_until_its_retention_ends() {
 
     harness.advance_time(200);
     harness.send_extensions(ALL);
-    let probe = harness.fetch_object(robot.create_query(), Selection::Probe);
+    let probe = harness.fetch_object(robot.create_query(), Selection::Nothing);
     assert_eq!(harness.fetch_object(robot.create_query(), missing), probe);
     assert_eq!(probe.unwrap().bytes, [0u8; 0]);
 }
@@ -201,14 +201,15 @@ fn count_replacement_grants(robot_count: u32, contact_count: u32) -> usize {
     let mut update = harness.commit_version(1..robot_count, grants);
     update.changes.retain(|(_, grant)| grant.is_some());
     harness.publish_update(ALL, &update);
-    let request = SessionRequest::Object {
-        request: harness.create_request(robot.create_query(), Selection::All),
-        options: RenewalOptions {
-            contact_grants: (1..=contact_count)
-                .map(|index| GrantIndex(index * 617 % robot_count))
-                .collect(),
-        },
-    };
+    let contact_grants = (1..=contact_count).map(|index| GrantIndex(index * 617 % robot_count));
+    let request = SessionRequest::Sync(Sync {
+        site_version: robot.query.site_version.unwrap(),
+        lease: Some(LeaseRequest {
+            contact_grants: contact_grants.collect(),
+            ..create_lease_request(&robot)
+        }),
+        ..Sync::default()
+    });
     let datagram = fleet.encode_request(0, &request);
     let mut object = Vec::new();
     for reply in fleet.send_datagram(0, &datagram).1 {

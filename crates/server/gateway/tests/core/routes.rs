@@ -1,7 +1,7 @@
 //! Requests of robot 0 that a faulty gateway forwards.
 
 use qlease_core::radio::{GatewayMessage, Query, Selection};
-use qlease_core::session::{Batch, ProofKind, RenewalOptions, SessionHeader, SessionRequest};
+use qlease_core::session::{ProofKind, SessionHeader, SessionRequest, Sync};
 use qlease_gateway::Outcome;
 
 use crate::scripted_fleet::ScriptedFleet;
@@ -12,10 +12,6 @@ type Route = (u32, [u8; 4]);
 const DIRECT: Route = (0, [192, 0, 2, 0]);
 const TRANSLATED: Route = (0, [203, 0, 113, 1]);
 const FORWARDED: Route = (9, [198, 51, 100, 1]);
-
-const KEEP_ALIVE: SessionRequest = SessionRequest::KeepAlive {
-    needs_confirmation: false,
-};
 
 /// Repeats a request whose cookie is rejected. A faulty gateway also relays those replies.
 fn send_request(fleet: &mut ScriptedFleet, route: Route, request: &SessionRequest) -> Outcome {
@@ -35,10 +31,10 @@ fn send_request(fleet: &mut ScriptedFleet, route: Route, request: &SessionReques
 /// Returns the ports that get a proof for robot 0, after a request on each of `routes`.
 fn list_delivery_ports(routes: &[Route]) -> Vec<u16> {
     let mut fleet = ScriptedFleet::new(2);
-    // The route of the fleet's initial keep-alive expires.
-    fleet.harness.advance_time(15_000);
+    // The route of the fleet's initial sync expires.
+    fleet.harness.advance_time(25_000);
     for &route in routes {
-        send_request(&mut fleet, route, &KEEP_ALIVE);
+        send_request(&mut fleet, route, &SessionRequest::Sync(Sync::default()));
     }
     fleet.send_proof(1, 0, ProofKind::Refresh);
     let outbox = fleet.harness.run_timers(1500);
@@ -76,15 +72,13 @@ fn forwarding_from_many_ports_evicts_no_route() {
 #[test]
 fn routes_divide_the_rate_limits_of_a_session() {
     let mut fleet = ScriptedFleet::new(1);
-    let object_request = SessionRequest::Object {
-        request: fleet
-            .harness
-            .create_request(Query::EpochChange, Selection::All),
-        options: RenewalOptions::default(),
-    };
-    let batch = SessionRequest::Batch(Batch::default());
-    // The fleet's initial keep-alive was charged to the route of port 0.
-    for (request, expected) in [(batch, [1000, 1000]), (object_request, [101, 100])] {
+    let request = fleet
+        .harness
+        .create_request(Query::EpochChange, Selection::All);
+    let object_request = SessionRequest::Object(request);
+    let sync = SessionRequest::Sync(Sync::default());
+    // The fleet's initial sync was charged to the route of port 0.
+    for (request, expected) in [(sync, [1000, 999]), (object_request, [101, 101])] {
         let served_counts = [FORWARDED, TRANSLATED].map(|route| {
             (0..3000)
                 .position(|_| send_request(&mut fleet, route, &request) == Outcome::RateLimited)

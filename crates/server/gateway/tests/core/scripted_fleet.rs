@@ -4,46 +4,70 @@ use std::net::SocketAddr;
 
 use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
-use qlease_core::Grant;
 use qlease_core::grant::compute_robot_key_hash;
-use qlease_core::radio::GatewayMessage;
+use qlease_core::radio::{GatewayMessage, Selection};
 use qlease_core::session::{
-    Batch, BatchContent, BatchItem, Delivery, DeliveryItem, HandshakeReply, Hello, KeyProof,
-    ProofKind, SessionHeader, SessionKey, SessionReply, SessionRequest, decode_unverified_reply,
+    Delivery, DeliveryItem, HandshakeReply, Hello, KeyProof, LeaseRequest, PeerName, ProofItem,
+    ProofKind, ProofSet, ProofStamp, SessionHeader, SessionKey, SessionReply, SessionRequest, Sync,
+    SyncKind, TaggedProofSet, decode_unverified_reply,
 };
+use qlease_core::{Epoch, Grant, GrantIndex};
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Outbox, Outcome};
 
-use crate::harness::{ALL, Harness};
+use crate::harness::{ALL, Harness, TestRobot};
+
+/// The port of the other gateway.
+pub(crate) const FORWARDING_PORT: u16 = 7000;
 
 pub(crate) struct ScriptedFleet {
     pub(crate) harness: Harness,
     pub(crate) sessions: Vec<(SessionKey, SessionHeader)>,
+    /// The fields of each sync apart from its proofs.
+    pub(crate) template: Sync,
+    /// The sequence of the last proof set.
+    pub(crate) sequence: u32,
+    /// Whether [`Self::assert_deliveries`] shows grants, and marks a name that is an index with `#`.
+    pub(crate) shows_grants: bool,
+    /// The datagrams for the other gateway.
+    pub(crate) forwarded: Vec<Vec<u8>>,
     /// The deliveries that no call has returned yet, each with its recipient.
     deliveries: Vec<(u32, Delivery)>,
 }
 
 impl ScriptedFleet {
-    /// Creates version 1 of a site in which every robot has sent a keep-alive.
+    /// Creates version 1 of a site in which every robot has sent an empty sync. The gateway knows no
+    /// robot's primary, so it pushes every proof.
     pub(crate) fn new(robot_count: u32) -> Self {
-        let mut harness = Harness::new(TestCluster::new(1));
+        Self::with_seed(robot_count, 1)
+    }
+
+    /// Like [`Self::new`], but this gateway is each robot's primary for 2.5 s.
+    pub(crate) fn with_primary(robot_count: u32) -> Self {
+        let mut fleet = Self::new(robot_count);
+        (0..robot_count).for_each(|index| fleet.send_kind(index, SyncKind::Scheduled));
+        fleet.take_deliveries(0);
+        fleet
+    }
+
+    pub(crate) fn with_seed(robot_count: u32, seed: u8) -> Self {
+        let mut harness = Harness::with_seed(TestCluster::new(1), seed);
         let grants = (0..robot_count).map(|index| create_keyed_grant(index, index));
         let update = harness.commit_version(0..0, grants);
         harness.publish_update(ALL, &update);
         let mut fleet = Self {
             harness,
             sessions: Vec::new(),
+            template: Sync::default(),
+            sequence: 0,
+            shows_grants: false,
+            forwarded: Vec::new(),
             deliveries: Vec::new(),
         };
         for index in 0..robot_count {
             let session = fleet.open_session(index, index).unwrap();
             fleet.sessions.push(session);
-            fleet.send_request(
-                index,
-                &SessionRequest::KeepAlive {
-                    needs_confirmation: false,
-                },
-            );
+            fleet.send_sync(index, Sync::default());
         }
         fleet
     }
@@ -110,31 +134,61 @@ impl ScriptedFleet {
         self.send_datagram(index, &datagram).0
     }
 
-    pub(crate) fn send_batch(&mut self, index: u32, batch: Batch) -> Outcome {
-        self.send_request(index, &SessionRequest::Batch(batch))
+    /// Creates an extra sync of robot `index` from the template.
+    pub(crate) fn create_sync(
+        &mut self,
+        index: u32,
+        items: impl IntoIterator<Item = ProofItem>,
+    ) -> Sync {
+        self.sequence += 1;
+        let set = ProofSet {
+            sender: GrantIndex(index),
+            sequence: self.sequence,
+            is_primary: false,
+            stamp: ProofStamp::default(),
+            pose: None,
+            proofs: Vec::from_iter(items),
+        };
+        Sync {
+            proofs: Some(TaggedProofSet {
+                tags: Vec::new(),
+                set,
+            }),
+            ..self.template.clone()
+        }
+    }
+
+    pub(crate) fn send_sync(&mut self, index: u32, sync: Sync) -> Outcome {
+        self.send_request(index, &SessionRequest::Sync(sync))
+    }
+
+    /// Sends a sync of `kind` without proofs, for which this gateway is the primary.
+    pub(crate) fn send_kind(&mut self, index: u32, kind: SyncKind) {
+        let mut sync = self.create_sync(index, []);
+        (sync.kind, sync.proofs.as_mut().unwrap().set.is_primary) = (kind, true);
+        self.send_sync(index, sync);
     }
 
     pub(crate) fn send_items(
         &mut self,
         index: u32,
-        items: impl IntoIterator<Item = BatchItem>,
+        items: impl IntoIterator<Item = ProofItem>,
     ) -> Outcome {
-        self.send_batch(
-            index,
-            Batch {
-                items: Vec::from_iter(items),
-                ..Batch::default()
-            },
-        )
+        let sync = self.create_sync(index, items);
+        self.send_sync(index, sync)
     }
 
     pub(crate) fn send_proof(&mut self, sender: u32, recipient: u32, kind: ProofKind) {
         self.send_items(sender, [create_proof_item(recipient, kind)]);
     }
 
-    pub(crate) fn take_deliveries(&mut self, duration_ms: u64) -> Vec<(u32, Delivery)> {
+    pub(crate) fn run_timers(&mut self, duration_ms: u64) {
         let outbox = self.harness.run_timers(duration_ms);
         self.receive_datagrams(&outbox);
+    }
+
+    pub(crate) fn take_deliveries(&mut self, duration_ms: u64) -> Vec<(u32, Delivery)> {
+        self.run_timers(duration_ms);
         self.deliveries.sort_by_key(|(recipient, _)| *recipient);
         std::mem::take(&mut self.deliveries)
     }
@@ -144,7 +198,12 @@ impl ScriptedFleet {
     pub(crate) fn assert_deliveries(&mut self, duration_ms: u64, expected: &[&str]) {
         let deliveries = self.take_deliveries(duration_ms);
         let actual = Vec::from_iter(deliveries.iter().map(|(recipient, delivery)| {
-            let items = Vec::from_iter(delivery.items.iter().map(describe_item));
+            let items = Vec::from_iter(
+                delivery
+                    .items
+                    .iter()
+                    .filter_map(|item| describe_item(item, self.shows_grants)),
+            );
             format!("{recipient}: {}", items.join(", ").replace("robot-", ""))
         }));
         assert_eq!(actual, expected);
@@ -154,6 +213,10 @@ impl ScriptedFleet {
         let mut others = Vec::new();
         for (destination, datagram) in outbox.iter_chunks(1) {
             let index = destination.remote.port();
+            if index == FORWARDING_PORT {
+                self.forwarded.push(datagram.to_vec());
+                continue;
+            }
             assert_eq!(destination, create_address(index.into()));
             if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(datagram) {
                 assert!(
@@ -177,15 +240,27 @@ pub(crate) fn create_keyed_grant(index: u32, key_seed: u32) -> Grant {
     }
 }
 
-pub(crate) fn create_proof_item(recipient: u32, kind: ProofKind) -> BatchItem {
-    BatchItem {
-        peer: create_grant(recipient).robot,
+pub(crate) fn create_proof_item(recipient: u32, kind: ProofKind) -> ProofItem {
+    ProofItem {
+        peer: PeerName::Index(GrantIndex(recipient)),
         needs_grant: false,
-        content: BatchContent::Proof(KeyProof {
+        proof: KeyProof {
             kind,
             has_contact: true,
-            tag: [7; 12],
-        }),
+            echo: None,
+            tag: [7; 8],
+        },
+    }
+}
+
+pub(crate) fn create_lease_request(robot: &TestRobot) -> LeaseRequest {
+    LeaseRequest {
+        request_id: 7,
+        epoch: Epoch(0),
+        expiry: robot.query.expiry,
+        attestations: robot.query.attestations.clone(),
+        selection: Selection::All,
+        contact_grants: Vec::new(),
     }
 }
 
@@ -201,21 +276,28 @@ fn create_address(port: u32) -> AddressPair {
     }
 }
 
-fn describe_item(item: &DeliveryItem) -> String {
-    match item {
-        DeliveryItem::Proof { peer, proof, .. } => format!("{:?} {peer}", proof.kind),
+fn describe_item(item: &DeliveryItem, shows_grants: bool) -> Option<String> {
+    Some(match item {
+        DeliveryItem::Proof(delivered) => match (&delivered.peer, delivered.proof.kind) {
+            (PeerName::Id(robot), kind) => format!("{kind:?} {robot}"),
+            (PeerName::Index(index), kind) if shows_grants => format!("{kind:?} #{}", index.0),
+            (PeerName::Index(index), kind) => format!("{kind:?} {}", index.0),
+        },
         DeliveryItem::Exchange { peer, .. } => format!("Exchange {peer}"),
+        DeliveryItem::Grant(_) if !shows_grants => return None,
         DeliveryItem::Grant(membership) => format!(
             "Grant {} v{}",
             membership.grant.robot, membership.site_version
         ),
         DeliveryItem::Removed { peer, site_version } => format!("Removed {peer} v{site_version}"),
-        DeliveryItem::ChainValues {
-            site_version,
-            links,
-        } => {
-            let links = links.iter().map(|(replica, link)| (replica.0, link.index));
-            format!("ChainValues {:?} v{site_version}", Vec::from_iter(links))
-        }
-    }
+        DeliveryItem::Summary(_) => "Summary".into(),
+        DeliveryItem::Refusal(refusal) => format!("{:?}", refusal.reason),
+        DeliveryItem::ChainValues { site_version, .. } => format!("ChainValues v{site_version}"),
+        DeliveryItem::Schedule(schedule) if schedule.outage_ms == 0 => return None,
+        DeliveryItem::Schedule(schedule) => format!("Outage {}", schedule.outage_ms),
+        DeliveryItem::Introductions(indexes) => format!(
+            "Introductions {:?}",
+            Vec::from_iter(indexes.iter().map(|index| index.0))
+        ),
+    })
 }

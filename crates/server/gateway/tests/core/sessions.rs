@@ -1,6 +1,6 @@
 //! Who can open a session and report in it.
 
-use qlease_core::session::{Batch, HandshakeReply, SessionKey, SessionRequest};
+use qlease_core::session::{HandshakeReply, SessionKey, SessionRequest, Sync};
 use qlease_core::status::{Report, RobotStatus};
 use qlease_gateway::Outcome;
 
@@ -18,8 +18,15 @@ fn create_report(mode_duration_ms: u64) -> Report {
     }
 }
 
+fn create_request(mode_duration_ms: u64) -> SessionRequest {
+    SessionRequest::Sync(Sync {
+        report: Some(create_report(mode_duration_ms)),
+        ..Sync::default()
+    })
+}
+
 fn send_report(fleet: &mut ScriptedFleet, mode_duration_ms: u64) -> Outcome {
-    fleet.send_request(0, &SessionRequest::Report(create_report(mode_duration_ms)))
+    fleet.send_request(0, &create_request(mode_duration_ms))
 }
 
 fn get_report(fleet: &ScriptedFleet) -> Option<Report> {
@@ -35,21 +42,21 @@ fn get_report(fleet: &ScriptedFleet) -> Option<Report> {
 }
 
 #[test]
-fn latest_report_counts_whether_or_not_it_is_in_a_batch() {
+fn latest_report_counts_until_a_sync_has_another() {
     let mut fleet = ScriptedFleet::new(1);
     send_report(&mut fleet, 1);
     let report = Some(Report {
         is_observe_only: true,
         ..create_report(2)
     });
-    fleet.send_batch(
+    fleet.send_sync(
         0,
-        Batch {
+        Sync {
             report,
-            ..Batch::default()
+            ..Sync::default()
         },
     );
-    fleet.send_batch(0, Batch::default());
+    fleet.send_sync(0, Sync::default());
     assert_eq!(get_report(&fleet), report);
     send_report(&mut fleet, 3);
     assert_eq!(get_report(&fleet), Some(create_report(3)));
@@ -70,7 +77,7 @@ fn only_the_holder_of_the_granted_key_can_report() {
 #[test]
 fn replayed_hello_and_reports_change_nothing() {
     let mut fleet = ScriptedFleet::new(1);
-    let datagram = fleet.encode_request(0, &SessionRequest::Report(create_report(1)));
+    let datagram = fleet.encode_request(0, &create_request(1));
     fleet.send_datagram(0, &datagram);
     send_report(&mut fleet, 2);
     assert_eq!(fleet.open_session(0, 0).unwrap().1, fleet.sessions[0].1);
@@ -95,7 +102,7 @@ fn session_survives_revocation_but_not_key_rotation() {
         .commit_version(0..0, [create_keyed_grant(0, 9)]);
     fleet.harness.publish_update(ALL, &update);
     assert_eq!(get_report(&fleet), None);
-    let datagram = fleet.encode_request(0, &SessionRequest::Report(create_report(2)));
+    let datagram = fleet.encode_request(0, &create_request(2));
     let reply = HandshakeReply::decode(&fleet.send_datagram(0, &datagram).1[0]);
     assert!(matches!(reply, Ok(HandshakeReply::UnknownSession { .. })));
 }

@@ -31,12 +31,12 @@ fn version_is_served_only_after_a_quorum_attests_it() {
     harness.publish_update(0..4, &update);
     assert!(
         harness
-            .fetch_object(robot.create_query(), Selection::Probe)
+            .fetch_object(robot.create_query(), Selection::Nothing)
             .is_ok()
     );
     harness.publish_update(4..5, &update);
     assert_eq!(
-        harness.fetch_object(robot.create_query(), Selection::Probe),
+        harness.fetch_object(robot.create_query(), Selection::Nothing),
         Err(RefusalReason::NoGrant)
     );
 }

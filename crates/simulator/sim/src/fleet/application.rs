@@ -164,6 +164,8 @@ impl Application {
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }
         }
+        self.renewals
+            .advance_schedule(self.core.get_next_renewal_time());
         if has_lease_changed || !changed_handles.is_empty() {
             self.update_verdicts(context, context.clock.now(), |handle| {
                 has_lease_changed || changed_handles.contains(&handle)

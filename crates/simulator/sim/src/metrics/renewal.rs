@@ -1,6 +1,6 @@
 //! The open-loop schedule against which a robot's renewals are timed.
 //!
-//! Only the phase comes from the robot core. A core that skipped or postponed a renewal would still be
+//! Only the phase and its advances come from the robot core. A core that skipped or postponed a renewal would still be
 //! charged for it.
 
 use std::time::Duration;
@@ -20,6 +20,11 @@ impl RenewalTracker {
             interval,
             oldest_unanswered: first_renewal,
         }
+    }
+
+    /// Moves the schedule to `next_renewal` if that is earlier. Nothing postpones it.
+    pub(crate) fn advance_schedule(&mut self, next_renewal: MonotonicTime) {
+        self.oldest_unanswered = self.oldest_unanswered.min(next_renewal);
     }
 
     /// Returns the scheduled time of a renewal that is missing, because the next one is due.
@@ -56,5 +61,9 @@ mod tests {
         assert_eq!(missing, [at(10_000), at(12_000)]);
         assert_eq!(tracker.take_due(at(14_500)), Some(at(14_000)));
         assert_eq!(tracker.take_due(at(14_600)), None);
+        for next_renewal_ms in [15_800, 16_500] {
+            tracker.advance_schedule(at(next_renewal_ms));
+        }
+        assert_eq!(tracker.take_due(at(15_900)), Some(at(15_800)));
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_core::Digest;
@@ -17,6 +18,9 @@ use crate::time::RunTime;
 /// More steps than this in one iteration mean that a core spins on an expired timeout.
 const STEP_COUNT_MAX: u32 = 1_000_000;
 
+/// The one-way delay between two gateways of a site, on its wired network.
+const WIRED_DELAY: Duration = Duration::from_micros(500);
+
 pub(super) struct Cluster {
     pub(super) network: Network,
     /// What gateways have sent to robots.
@@ -27,6 +31,8 @@ pub(super) struct Cluster {
     pub(super) is_enrolled: bool,
     machines: BTreeMap<Endpoint, Machine>,
     gateways: BTreeMap<SocketAddr, Endpoint>,
+    /// What gateways have sent to each other, by arrival time.
+    wired_datagrams: VecDeque<(RunTime, Datagram)>,
     now: RunTime,
     /// The time up to which the faults have been applied.
     /// The timeouts of the running machines.
@@ -79,6 +85,7 @@ impl Cluster {
             is_enrolled: false,
             machines,
             gateways,
+            wired_datagrams: VecDeque::new(),
             now,
             timeouts: BTreeSet::new(),
             faults_applied_at: RunTime::MIN,
@@ -92,14 +99,21 @@ impl Cluster {
                 .timeouts
                 .first()
                 .map(|&(time, endpoint)| (time, Some(endpoint)));
+            let wired_arrival = self.wired_datagrams.front().map(|(time, _)| (*time, None));
             let (time, endpoint) = timeout
                 .into_iter()
+                .chain(wired_arrival)
                 .fold((self.network.poll_timeout(), None), Ord::min);
             self.now = time.clamp(self.now, end);
             if time > end {
                 return self.apply_faults(scenario);
             } else if let Some(endpoint) = endpoint {
                 self.deliver_input(endpoint, Input::Timeout)?;
+            } else if let Some((_, datagram)) = self
+                .wired_datagrams
+                .pop_front_if(|(arrival, _)| *arrival == time)
+            {
+                self.deliver_datagram(datagram)?;
             } else if let Some(delivery) = self.network.pop_delivery() {
                 match (delivery.receiver, delivery.event) {
                     (Endpoint::Operator, Event::Frame(frame)) => {
@@ -134,7 +148,14 @@ impl Cluster {
                 self.timeouts.remove(&(machine.timeout, endpoint));
                 self.timeouts.insert((step.timeout, endpoint));
                 machine.timeout = step.timeout;
-                self.datagrams.append(&mut step.datagrams);
+                for datagram in step.datagrams {
+                    if self.gateways.contains_key(&datagram.destination) {
+                        self.wired_datagrams
+                            .push_back((self.now + WIRED_DELAY, datagram));
+                    } else {
+                        self.datagrams.push(datagram);
+                    }
+                }
                 for (receiver, frame) in step.frames {
                     self.network.send_frame(self.now, endpoint, receiver, frame);
                 }

@@ -27,16 +27,23 @@ pub(super) fn list_gateway_addresses(scenario: &Scenario, site: usize) -> Vec<So
 pub(super) struct VirtualGateway {
     site: SiteId,
     address: SocketAddr,
+    forwarding_addresses: Vec<SocketAddr>,
     bundle: TrustBundle,
     core: Gateway,
 }
 
 impl VirtualGateway {
-    pub(super) fn new(site: SiteId, address: SocketAddr, bundle: TrustBundle) -> Self {
+    pub(super) fn new(
+        site: SiteId,
+        address: SocketAddr,
+        forwarding_addresses: Vec<SocketAddr>,
+        bundle: TrustBundle,
+    ) -> Self {
         Self {
             core: Gateway::new(site, bundle.clone(), [0; 32]),
             site,
             address,
+            forwarding_addresses,
             bundle,
         }
     }
@@ -46,7 +53,10 @@ impl Server for VirtualGateway {
     fn handle_input(&mut self, step: &mut Step, input: Input) -> Result<(), SimError> {
         let (core, now, mut outbox) = (&mut self.core, step.clocks.monotonic, Outbox::default());
         match input {
-            Input::Start { seed } => *core = Gateway::new(self.site, self.bundle.clone(), seed),
+            Input::Start { seed } => {
+                *core = Gateway::new(self.site, self.bundle.clone(), seed);
+                core.set_forwarding_addresses(self.forwarding_addresses.iter().copied());
+            }
             Input::Connection(Endpoint::Replica(index), event) => match event {
                 Event::Connected => core.handle_connected(ReplicaId(index)),
                 Event::Disconnected => core.handle_disconnected(ReplicaId(index)),

@@ -1,5 +1,7 @@
 //! Creates the keys, the genesis and the servers of a run in virtual time.
 
+use std::net::SocketAddr;
+
 use qlease_config::AttestationConfig;
 use qlease_core::{
     ClusterId, Digest, Epoch, ReplicaKeys, SignatureSuite, SigningKey, SiteId, TrustBundle,
@@ -21,6 +23,13 @@ struct ReplicaOverrides {
     attestation: AttestationConfig,
 }
 
+/// The keys of a scenario's `gateway` table that concern the core.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct GatewayOverrides {
+    forwarding_addresses: Option<Vec<SocketAddr>>,
+}
+
 pub(super) struct Deployment {
     pub(super) bundle: TrustBundle,
     pub(super) operator_key: SigningKey,
@@ -35,9 +44,10 @@ impl Deployment {
             .clone()
             .try_into()
             .map_err(|error| ScenarioError::new("replica", error))?;
-        if !scenario.gateway.is_empty() {
-            return Err(ScenarioError::new("gateway", "these settings need real time").into());
-        }
+        let gateway_overrides: GatewayOverrides =
+            scenario.gateway.clone().try_into().map_err(|error| {
+                ScenarioError::new("gateway", format!("these settings need real time: {error}"))
+            })?;
         let replicas = derive_replica_secrets(scenario);
         let mut deployment = Self {
             bundle: replicas[0].bundle.clone(),
@@ -53,7 +63,7 @@ impl Deployment {
             }],
             approval_threshold: 1,
             rules_version: RulesVersion::LATEST,
-            gateway_keys: deployment.add_gateways(scenario),
+            gateway_keys: deployment.add_gateways(scenario, &gateway_overrides),
             sites: scenario.sites.iter().map(define_site).collect(),
         };
         for secrets in replicas {
@@ -67,13 +77,23 @@ impl Deployment {
         Ok(deployment)
     }
 
-    fn add_gateways(&mut self, scenario: &Scenario) -> Vec<GatewayKey> {
+    fn add_gateways(
+        &mut self,
+        scenario: &Scenario,
+        overrides: &GatewayOverrides,
+    ) -> Vec<GatewayKey> {
         let mut keys = Vec::new();
         for (site, name) in scenario.list_site_names().into_iter().enumerate() {
             let site_id = SiteId::from_name(name);
-            for (index, address) in (0..).zip(list_gateway_addresses(scenario, site)) {
+            let addresses = list_gateway_addresses(scenario, site);
+            let targets = overrides
+                .forwarding_addresses
+                .as_ref()
+                .unwrap_or(&addresses);
+            for (index, &address) in addresses.iter().enumerate() {
                 let endpoint = Endpoint::Gateway { site, index };
-                let gateway = VirtualGateway::new(site_id, address, self.bundle.clone());
+                let gateway =
+                    VirtualGateway::new(site_id, address, targets.clone(), self.bundle.clone());
                 self.servers.push((endpoint, Box::new(gateway)));
                 keys.push(GatewayKey {
                     site_id,

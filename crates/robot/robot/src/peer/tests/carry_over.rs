@@ -3,8 +3,8 @@
 use qlease_core::ZoneId;
 use qlease_core::session::DeliveryItem;
 
-use super::site::{Message, Site, get_id};
-use crate::{DistrustReason, Event, PeerEventKind, Proximity, Verdict};
+use super::site::{Message, Site};
+use crate::{DistrustReason, Event, PeerEventKind, Verdict};
 
 #[test]
 fn grant_carries_over_unrelated_changes_without_another_proof() {
@@ -99,18 +99,6 @@ fn peer_that_lost_a_zone_regains_the_others_with_its_new_grant() {
         site.check_zone(0, 1, ZoneId(1)),
         Verdict::Untrusted(DistrustReason::ZoneNotAdmitted)
     );
-}
-
-#[test]
-fn renewal_names_the_grants_of_near_contacts_first() {
-    let mut site = Site::new(3);
-    site.robots[0]
-        .open_contact(site.now.monotonic, &get_id(1), Proximity::Approaching)
-        .unwrap();
-    site.begin_contact(0, 2);
-    site.advance_ms(1000);
-    let indexes = site.robots[0].peers.iter_contact_grants();
-    assert_eq!(Vec::from_iter(indexes.map(|index| index.0)), [2, 1]);
 }
 
 #[test]

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use qlease_core::ZoneId;
-use qlease_core::session::DeliveryItem;
+use qlease_core::pose::Pose;
+use qlease_core::session::{DeliveredProof, DeliveryItem, ProofKind};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 
 use super::site::{Message, Site, ZONE, create_key, create_robot, get_id};
@@ -223,22 +224,89 @@ fn every_field_of_a_proof_is_authenticated() {
         .unwrap();
     for field_index in 0..6 {
         let mut message = original.clone();
-        let DeliveryItem::Proof { stamp, proof, .. } = &mut message.item else {
+        let DeliveryItem::Proof(DeliveredProof { stamp, proof, .. }) = &mut message.item else {
             unreachable!()
         };
         match field_index {
             0 => stamp.time_ms += 1,
-            1 => stamp.nonce[7] ^= 1,
+            1 => stamp.nonce[3] ^= 1,
             2 => stamp.grant_version_byte ^= 1,
-            3 => proof.kind = qlease_core::session::ProofKind::Answer,
+            3 => proof.kind = ProofKind::Answer,
             4 => proof.has_contact = false,
-            _ => proof.tag[11] ^= 1,
+            _ => proof.tag[7] ^= 1,
         }
         site.deliver_message(message);
         site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
     }
     site.deliver_message(original);
     site.assert_trust(0, 1);
+}
+
+#[test]
+fn p6_pose_and_clock_echo_of_a_proof_are_authenticated() {
+    let mut site = Site::with_trusted_pair(2);
+    let pose: Pose = borsh::from_slice(&[1; 18]).unwrap();
+    for step in 0..7 {
+        if step == 3 {
+            site.filter = Box::new(|_| false);
+        }
+        for robot in &mut site.robots {
+            robot.set_pose(site.now.monotonic, site.now.monotonic, pose);
+        }
+        site.advance_ms(1000);
+    }
+    let is_from_peer = |message: &&Message| message.is_proof() && message.sender == 1;
+    let original = site.sent.iter().rfind(is_from_peer).unwrap().clone();
+    let alterations: [fn(&mut DeliveredProof); 4] = [
+        |delivered| delivered.pose.as_mut().unwrap().pose = borsh::from_slice(&[2; 18]).unwrap(),
+        |delivered| _ = delivered.pose.take().unwrap(),
+        |delivered| delivered.proof.echo = Some(borsh::from_slice(&[0; 4]).unwrap()),
+        |delivered| _ = delivered.proof.echo.take().unwrap(),
+    ];
+    for alter_proof in alterations {
+        let mut message = original.clone();
+        if let DeliveryItem::Proof(delivered) = &mut message.item {
+            alter_proof(delivered);
+        }
+        site.deliver_message(message);
+        site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+    }
+    site.deliver_message(original);
+    site.assert_trust(0, 1);
+}
+
+#[test]
+fn r9_proof_is_rejected_when_its_16_bits_of_time_recur() {
+    let mut site = Site::with_trusted_pair(2);
+    let is_from_peer = |message: &&Message| message.is_proof() && message.sender == 1;
+    let original = site.sent.iter().rfind(is_from_peer).unwrap().clone();
+    site.now = site.now + Duration::from_millis(1 << 16);
+    site.deliver_message(original);
+    site.assert_distrust(0, 1, DistrustReason::NoKeyProof);
+}
+
+#[test]
+fn gateway_can_test_only_1000_tags_a_second() {
+    let mut site = Site::with_trusted_pair(2);
+    site.filter = Box::new(|_| false);
+    site.advance_ms(3000);
+    let is_from_peer = |message: &&Message| message.is_proof() && message.sender == 1;
+    let original = site.sent.iter().rfind(is_from_peer).unwrap().clone();
+    let mut guess = Message {
+        gateway: 1,
+        ..original.clone()
+    };
+    if let DeliveryItem::Proof(delivered) = &mut guess.item {
+        (delivered.proof.kind, delivered.proof.tag) = (ProofKind::Refresh, [0; _]);
+    }
+    (0..1001).for_each(|_| site.deliver_message(guess.clone()));
+    for (gateway, is_trusted) in [(1, false), (0, true)] {
+        site.deliver_message(Message {
+            gateway,
+            ..original.clone()
+        });
+        assert_eq!(site.check_zone(0, 1, ZONE).is_trusted(), is_trusted);
+    }
 }
 
 #[test]

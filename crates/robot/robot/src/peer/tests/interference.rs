@@ -39,6 +39,15 @@ fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) ->
     }
 }
 
+fn count_unscheduled_proofs(site: &Site, sender: usize) -> usize {
+    let is_unscheduled = |sent: &&Message| matches!(&sent.item, DeliveryItem::Proof(delivered) if delivered.proof.kind != ProofKind::Refresh);
+    site.sent
+        .iter()
+        .filter(|sent| sent.sender == sender)
+        .filter(is_unscheduled)
+        .count()
+}
+
 #[test]
 fn gateway_that_answers_with_its_own_key_blocks_no_first_contact() {
     for (faulty_gateway, is_mutual) in [(0, false), (0, true), (1, true)] {
@@ -126,7 +135,7 @@ fn peer_that_answers_with_old_proofs_is_asked_once_a_second() {
         site.advance_ms(6000);
         site.sent.clear();
         site.advance_ms(10_000);
-        assert_eq!(site.sent.iter().filter(|sent| sent.sender == 1).count(), 10);
+        assert_eq!(count_unscheduled_proofs(&site, 1), 10);
     }
 }
 
@@ -138,8 +147,7 @@ fn revoked_peer_that_keeps_answering_is_asked_once_a_second() {
     site.advance_ms(4000);
     site.sent.clear();
     site.advance_ms(10_000);
-    let proofs = site.sent.iter().filter(|sent| sent.is_proof());
-    assert_eq!(proofs.filter(|sent| sent.sender == 0).count(), 10);
+    assert_eq!(count_unscheduled_proofs(&site, 0), 10);
 }
 
 #[test]
@@ -176,9 +184,7 @@ fn replayed_proof_invalidates_no_application_message() {
 
 #[test]
 fn robot_leaves_a_gateway_that_withholds_and_returns_only_once_it_delivers() {
-    let mut site = Site::new(2);
-    site.begin_contact(0, 1);
-    site.advance_ms(100);
+    let mut site = Site::with_trusted_pair(2);
     let run_and_list_gateways = |site: &mut Site, duration_s: u64| {
         for step in 0..100 * duration_s {
             if step == 100 * (duration_s - 3) {
@@ -249,14 +255,14 @@ fn answers_to_forged_or_replayed_ciphertexts_replace_no_refresh() {
                 .iter()
                 .filter(|sent| (sent.sender, sent.gateway) == (0, gateway));
             sent.filter(
-                |sent| matches!(sent.item, DeliveryItem::Proof { proof, .. } if proof.kind == kind),
+                |sent| matches!(sent.item, DeliveryItem::Proof(ref delivered) if delivered.proof.kind == kind),
             )
             .count()
         };
         assert!(count_proofs(1, ProofKind::Answer) >= 40);
         assert_eq!(
             count_proofs(0, ProofKind::Refresh),
-            9,
+            10,
             "is_forged is {is_forged}"
         );
     }
@@ -283,5 +289,33 @@ fn replayed_items_and_false_notices_of_one_gateway_end_no_trust() {
                 site.assert_mutual_trust(0, 1);
             }
         }
+    }
+}
+
+#[test]
+fn retransmissions_of_two_peers_change_the_primary_gateway_and_those_of_one_do_not() {
+    for (peer_count, expected) in [(1, 0), (2, 1)] {
+        let mut site = Site::new(3);
+        (1..=peer_count).for_each(|peer| site.begin_mutual_contact(0, peer));
+        site.advance_ms(300);
+        site.filter = Box::new(|message| message.sender != 0);
+        site.advance_ms(3000);
+        assert_eq!(
+            site.robots[0].renewal.channel.traffic.get_primary(),
+            expected
+        );
+    }
+}
+
+/// The peer gets too few retransmissions to leave its gateway, so each of its proofs needs one.
+#[test]
+fn one_sided_contact_stays_trusted_while_the_gateway_of_the_peer_withholds() {
+    let mut site = Site::new(2);
+    site.begin_contact(0, 1);
+    site.advance_ms(100);
+    site.filter = Box::new(|message| message.gateway == 1);
+    for _ in 0..3000 {
+        site.advance_ms(10);
+        site.assert_trust(0, 1);
     }
 }

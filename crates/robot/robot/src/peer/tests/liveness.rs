@@ -36,7 +36,7 @@ fn cold_contact_takes_four_large_items_and_cached_contact_two_proofs() {
 }
 
 #[test]
-fn next_batch_repairs_a_lost_request_without_a_retransmission() {
+fn next_sync_repairs_a_lost_request_without_a_retransmission() {
     let mut site = Site::with_trusted_pair(3);
     site.end_mutual_contact(0, 1);
     site.advance_ms(4000);

@@ -1,5 +1,7 @@
 //! A gateway can retract the proofs that it delivered, and nothing else.
 
+use qlease_core::session::DeliveryItem;
+
 use super::site::{Message, Site};
 use crate::{ConservativeReason, DistrustReason, Event, MotionMode};
 
@@ -158,8 +160,7 @@ fn own_notice_does_not_acknowledge_a_lost_notice_of_a_peer() {
     let mut site = Site::with_trusted_pair(2);
     for (removed_robot, expected) in [(0, 0), (1, 1)] {
         site.deliver_notice(0, 0, removed_robot, 1);
-        let source = &site.robots[0].peers.notice_sources[0];
-        assert_eq!(source.acknowledged_version.0, expected);
+        assert_eq!(site.robots[0].peers.get_notice_version(0).0, expected);
     }
 }
 
@@ -176,4 +177,22 @@ fn notice_that_overtakes_the_first_proof_cancels_it() {
     site.advance_ms(10);
     site.begin_contact(0, 1);
     site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
+
+#[test]
+fn grant_of_a_reinstated_robot_ends_the_notices_of_its_revocation() {
+    let mut site = Site::with_trusted_pair(2);
+    site.revoke_robot(1);
+    (0..2).for_each(|gateway| site.deliver_notice(gateway, 0, 1, 0));
+    site.change_grant(1, |_| {});
+    site.renew_all();
+    let item = DeliveryItem::Grant(site.create_membership(1));
+    site.deliver_message(Message {
+        sender: 1,
+        receiver: 0,
+        gateway: 0,
+        item,
+    });
+    site.advance_ms(100);
+    site.assert_trust(0, 1);
 }

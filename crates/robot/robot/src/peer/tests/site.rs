@@ -5,7 +5,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use qlease_core::radio::{HeaderEntry, Membership};
-use qlease_core::session::{BatchContent, BatchItem, DeliveryItem, ExchangeMessage, ProofStamp};
+use qlease_core::session::{
+    DeliveredProof, DeliveryItem, ExchangeMessage, PeerName, SYNC_PERIOD_MAX, SyncItem,
+};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteId,
@@ -13,8 +15,10 @@ use qlease_core::{
 };
 use qlease_fixtures::{TestCluster, create_grant};
 
+use crate::peer::{OutboundProofs, ProofScope};
 use crate::renewal::LeaseChange;
 use crate::renewal::clock::UpperBound;
+use crate::traffic::TrafficControl;
 use crate::view::CertifiedChange;
 use crate::{
     DistrustReason, PeerHandle, Proximity, Robot, RobotConfig, RobotKey, RobotSettings, Verdict,
@@ -36,7 +40,7 @@ pub(super) struct Message {
 
 impl Message {
     pub(super) fn is_proof(&self) -> bool {
-        matches!(self.item, DeliveryItem::Proof { .. })
+        matches!(self.item, DeliveryItem::Proof(_))
     }
 
     pub(super) fn is_exchange(&self) -> bool {
@@ -57,10 +61,10 @@ impl Message {
     }
 
     pub(super) fn set_claimed_sender(&mut self, sender: usize) {
-        if let DeliveryItem::Proof { peer, .. } | DeliveryItem::Exchange { peer, .. } =
-            &mut self.item
-        {
-            *peer = get_id(sender);
+        match &mut self.item {
+            DeliveryItem::Proof(proof) => proof.peer = PeerName::Id(get_id(sender)),
+            DeliveryItem::Exchange { peer, .. } => *peer = get_id(sender),
+            _ => {}
         }
     }
 }
@@ -81,6 +85,8 @@ pub(super) struct Site {
     pub(super) link_delay: Duration,
     grants: Vec<Grant>,
     revoked: Vec<usize>,
+    /// When every robot sends its next scheduled sync.
+    next_sync_time: MonotonicTime,
     tree: GrantTree,
     headers: Vec<HeaderEntry>,
     in_flight: VecDeque<(MonotonicTime, Message)>,
@@ -105,6 +111,7 @@ impl Site {
             filter: Box::new(|_| true),
             sends_notices: [false; 2],
             revoked: Vec::new(),
+            next_sync_time: now.monotonic + SYNC_PERIOD_MAX,
             lease_duration: Duration::from_secs(3600),
             link_delay: LINK_DELAY,
             grants,
@@ -259,15 +266,25 @@ impl Site {
 
     pub(super) fn advance_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
+            let now = self.now.monotonic;
+            let is_sync_due = self.next_sync_time <= now;
+            if is_sync_due {
+                self.next_sync_time = now + SYNC_PERIOD_MAX;
+            }
             for sender in 0..self.robots.len() {
-                while self.robots[sender].peers.poll_timeout() <= self.now.monotonic
-                    && let (peers, mut context) =
-                        self.robots[sender].borrow_peers(self.now.monotonic)
-                    && let Some(batch) = peers.pop_batch(&mut context)
+                if is_sync_due {
+                    let (peers, mut context) = self.robots[sender].borrow_peers(now);
+                    context.traffic.decay_misses();
+                    let gateway = context.traffic.get_primary();
+                    peers.discard_expired(now);
+                    let outbound = peers.collect_proofs(&mut context, gateway, ProofScope::All);
+                    self.forward_sync(sender, gateway, outbound);
+                }
+                while self.robots[sender].peers.poll_timeout() <= now
+                    && let (peers, mut context) = self.robots[sender].borrow_peers(now)
+                    && let Some((gateway, outbound)) = peers.pop_urgent_proofs(&mut context)
                 {
-                    for item in batch.items {
-                        self.forward_item(sender, batch.gateway, batch.stamp, item);
-                    }
+                    self.forward_sync(sender, gateway, outbound);
                 }
             }
             self.now = self.now + Duration::from_millis(1);
@@ -316,15 +333,68 @@ impl Site {
         }
     }
 
-    fn forward_item(&mut self, robot: usize, gateway: usize, stamp: ProofStamp, item: BatchItem) {
-        let mut grants = self.grants.iter();
-        let peer = grants.position(|grant| grant.robot == item.peer).unwrap();
+    fn forward_sync(&mut self, robot: usize, gateway: usize, outbound: OutboundProofs) {
+        for item in outbound.items {
+            match item {
+                SyncItem::Exchange {
+                    peer,
+                    needs_grant,
+                    message,
+                } => {
+                    let Some(peer) =
+                        self.admit_item(robot, gateway, &PeerName::Id(peer), needs_grant)
+                    else {
+                        continue;
+                    };
+                    if message == ExchangeMessage::PublicKey(()) {
+                        self.forward_exchange(peer, robot, gateway, message.clone());
+                    }
+                    self.forward_exchange(robot, peer, gateway, message);
+                }
+                SyncItem::LookUp(index) => {
+                    _ = self.admit_item(robot, gateway, &PeerName::Index(index), true)
+                }
+            }
+        }
+        let Some(set) = outbound.set else {
+            return;
+        };
+        for item in set.proofs {
+            if let Some(peer) = self.admit_item(robot, gateway, &item.peer, item.needs_grant) {
+                let proof = DeliveredProof {
+                    peer: PeerName::Id(get_id(robot)),
+                    stamp: set.stamp,
+                    pose: set.pose,
+                    proof: item.proof,
+                };
+                self.send_item(robot, peer, gateway, DeliveryItem::Proof(proof));
+            }
+        }
+    }
+
+    /// Sends the notice or the grant that an item for `peer` causes. Returns its recipient, if any.
+    fn admit_item(
+        &mut self,
+        robot: usize,
+        gateway: usize,
+        peer: &PeerName,
+        needs_grant: bool,
+    ) -> Option<usize> {
+        let peer = match peer {
+            PeerName::Index(index) => index.0 as usize,
+            PeerName::Id(id) => self
+                .grants
+                .iter()
+                .position(|grant| grant.robot == *id)
+                .unwrap(),
+        };
         let is_reported =
             |index: &usize| self.sends_notices[gateway] && self.revoked.contains(index);
         if let Some(revoked) = [robot, peer].into_iter().find(is_reported) {
-            return self.send_item(revoked, robot, gateway, self.create_notice(revoked, 0));
+            self.send_item(revoked, robot, gateway, self.create_notice(revoked, 0));
+            return None;
         }
-        if item.needs_grant {
+        if needs_grant {
             self.send_item(
                 peer,
                 robot,
@@ -332,20 +402,7 @@ impl Site {
                 DeliveryItem::Grant(self.create_membership(peer)),
             );
         }
-        let forwarded = match item.content {
-            BatchContent::Proof(proof) => DeliveryItem::Proof {
-                peer: get_id(robot),
-                stamp,
-                proof,
-            },
-            BatchContent::Exchange(message) => {
-                if message == ExchangeMessage::PublicKey(()) {
-                    self.forward_exchange(peer, robot, gateway, message.clone());
-                }
-                return self.forward_exchange(robot, peer, gateway, message);
-            }
-        };
-        self.send_item(robot, peer, gateway, forwarded);
+        Some(peer)
     }
 
     /// Like a real gateway, this does not repeat a public key that is in transit.
@@ -403,7 +460,7 @@ pub(super) fn get_id(index: usize) -> RobotId {
     create_grant(index as u32).robot
 }
 
-/// Creates a robot whose bounds on true time are [`REPLICA_CLOCK_ERROR`] from it.
+/// Creates a robot whose primary gateway is 0, and whose bounds on true time are [`REPLICA_CLOCK_ERROR`] from it.
 pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Robot {
     let config = RobotConfig {
         robot_id: get_id(index),
@@ -425,6 +482,7 @@ pub(super) fn create_robot(index: usize, key: RobotKey, now: ClockReading) -> Ro
     };
     let renewal = &mut robot.renewal;
     renewal.clock.record_bound(now, &mut renewal.channel, bound);
+    renewal.channel.traffic = TrafficControl::new(2, 0);
     (0..2).for_each(|gateway| {
         renewal
             .channel

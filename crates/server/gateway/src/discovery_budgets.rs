@@ -22,7 +22,7 @@ const RETENTION_DURATION: Duration = Duration::from_mins(10);
 
 /// Each map has at most one entry for each robot with a session that has recently sent a request.
 #[derive(Debug, Default)]
-pub(super) struct DiscoveryBudgets {
+pub(crate) struct DiscoveryBudgets {
     budgets: HashMap<RobotId, (SocketAddr, TokenBucket)>,
     robots: HashMap<SocketAddr, RobotId>,
     next_sweep_time: MonotonicTime,
@@ -30,7 +30,7 @@ pub(super) struct DiscoveryBudgets {
 
 impl DiscoveryBudgets {
     /// Records that `robot` sends its discovery requests from `address`.
-    pub(super) fn set_address(&mut self, now: MonotonicTime, robot: &RobotId, address: SocketAddr) {
+    pub(crate) fn set_address(&mut self, now: MonotonicTime, robot: &RobotId, address: SocketAddr) {
         self.evict_unused_budgets(now);
         let (held_address, _) = self
             .budgets
@@ -44,7 +44,7 @@ impl DiscoveryBudgets {
     }
 
     /// Charges `count` replies to the robot at `address`, and returns whether there is one within its limit.
-    pub(super) fn try_charge_replies(
+    pub(crate) fn try_charge_replies(
         &mut self,
         now: MonotonicTime,
         address: SocketAddr,

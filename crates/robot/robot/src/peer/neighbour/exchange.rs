@@ -28,19 +28,19 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
 
-use super::PeerError;
-use super::cache::PeerCache;
-use super::key::{PairKey, PublicKey, RobotKey, derive_secret, encode_public_key};
-use super::neighbour::Neighbour;
+use super::Neighbour;
+use crate::peer::cache::PeerCache;
+use crate::peer::error::PeerError;
+use crate::peer::key::{PairKey, PublicKey, RobotKey, derive_secret, encode_public_key};
 
 /// An ML-KEM-512 ciphertext (FIPS 203).
 type Ciphertext = [u8; 768];
 
 /// The gateway supplies the public keys.
-pub(super) type OutboundMessage = ExchangeMessage<()>;
+pub(in crate::peer) type OutboundMessage = ExchangeMessage<()>;
 
 /// The expanded form of the robot's own key.
-pub(super) struct KemKeys {
+pub(in crate::peer) struct KemKeys {
     private_key: DecapsulationKey,
     public_key: PublicKey,
     /// New at every start, so that the long-term key does not reveal the robot's encapsulated secrets.
@@ -48,7 +48,7 @@ pub(super) struct KemKeys {
 }
 
 impl KemKeys {
-    pub(super) fn new(key: &RobotKey, encapsulation_seed: &[u8; 32]) -> Self {
+    pub(in crate::peer) fn new(key: &RobotKey, encapsulation_seed: &[u8; 32]) -> Self {
         let private_key = key.expand_private_key();
         Self {
             public_key: encode_public_key(&private_key),
@@ -89,27 +89,35 @@ impl KemKeys {
 
 /// The exchange with one peer through one gateway.
 #[derive(Default)]
-pub(super) struct Exchange {
+pub(in crate::peer) struct Exchange {
     sent: Option<Share>,
     received: Option<Share>,
     candidate: Option<PairKey>,
     /// Until then the robot's ciphertext may be in transit, and is not sent again.
     ciphertext_timeout: MonotonicTime,
-    pub(super) last_used_at: MonotonicTime,
+    pub(in crate::peer) last_used_at: MonotonicTime,
 }
 
 /// The present time, and the time by which the peer has a message that is sent now.
-pub(super) type ReplyWindow = core::ops::Range<MonotonicTime>;
+pub(in crate::peer) type ReplyWindow = core::ops::Range<MonotonicTime>;
 
 impl Neighbour {
     /// Returns the candidate from `gateway`, or else another gateway's.
-    pub(super) fn get_candidate(&self, cache: &PeerCache, gateway: usize) -> Option<&PairKey> {
+    pub(in crate::peer) fn get_candidate(
+        &self,
+        cache: &PeerCache,
+        gateway: usize,
+    ) -> Option<&PairKey> {
         self.iter_exchanges(cache, gateway)
             .find_map(|exchange| exchange.candidate.as_ref())
     }
 
     /// Returns the message that asks for the peer's ciphertext, and for its public key if that is missing.
-    pub(super) fn request_exchange(&self, cache: &PeerCache, gateway: usize) -> OutboundMessage {
+    pub(in crate::peer) fn request_exchange(
+        &self,
+        cache: &PeerCache,
+        gateway: usize,
+    ) -> OutboundMessage {
         match self.iter_exchanges(cache, gateway).next() {
             Some(_) => ExchangeMessage::Request,
             None => ExchangeMessage::PublicKey(()),
@@ -117,7 +125,7 @@ impl Neighbour {
     }
 
     /// Handles `message` from `gateway` and returns the reply.
-    pub(super) fn handle_exchange_message(
+    pub(in crate::peer) fn handle_exchange_message(
         &mut self,
         cache: &PeerCache,
         keys: &KemKeys,

@@ -1,4 +1,4 @@
-//! When a contact asks its peer for a key proof, and through which gateway.
+//! When a robot asks a peer for a key proof between two scheduled syncs, and through which gateway.
 //!
 //! ```text
 //!        a pair key, a grant or a fresh proof is missing
@@ -10,15 +10,15 @@
 //! The state decides only what the robot sends. No transition begins or ends trust.
 
 use qlease_core::MonotonicTime;
-use qlease_core::session::ProofKind;
+use qlease_core::session::{ProofKind, SYNC_PERIOD_MAX};
 
-use super::PeerContext;
-use super::cache::PeerCache;
-use super::neighbour::{Neighbour, Proximity};
-use crate::traffic::policy::{REPAIR_MARGIN, REQUEST_TIMEOUT};
+use super::{Neighbour, Proximity};
+use crate::peer::cache::PeerCache;
+use crate::peer::context::PeerContext;
+use crate::policy::{REPAIR_MARGIN, REQUEST_TIMEOUT};
 
 #[derive(Clone, Copy)]
-pub(super) enum RequestState {
+pub(in crate::peer) enum RequestState {
     /// No request is outstanding.
     Idle { not_before: MonotonicTime },
     /// The latest request went through `gateway`.
@@ -34,7 +34,7 @@ pub(super) enum RequestState {
 
 impl RequestState {
     /// Permits a request at once.
-    pub(super) const READY: Self = Self::Idle {
+    pub(in crate::peer) const READY: Self = Self::Idle {
         not_before: MonotonicTime::ZERO,
     };
 }
@@ -44,27 +44,29 @@ const SILENT_TIMEOUT_COUNT: u32 = 3;
 
 /// Orders the contacts that compete for the budget of key exchanges. The lowest is served first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct ExchangeRank {
+pub(in crate::peer) struct ExchangeRank {
     is_approaching: bool,
     attempt_count: u32,
 }
 
 /// The next request of a contact.
 #[derive(Clone, Copy)]
-pub(super) struct PlannedRequest {
-    pub(super) due_at: MonotonicTime,
-    pub(super) gateway: usize,
+pub(in crate::peer) struct PlannedRequest {
+    pub(in crate::peer) due_at: MonotonicTime,
+    pub(in crate::peer) gateway: usize,
     /// The gateway whose answer or refresh will be overdue by then.
     late_gateway: Option<usize>,
 }
 
 impl Neighbour {
-    pub(super) fn plan_request(
+    pub(in crate::peer) fn plan_request(
         &self,
         context: &PeerContext<'_>,
         cache: &PeerCache,
     ) -> Option<PlannedRequest> {
-        let is_early = self.contact?.is_early;
+        if !self.needs_proofs() {
+            return None;
+        }
         let (due_at, late_gateway) = match self.request {
             // The timeout shrinks with the round trip, or it would outlast a queue by up to a second.
             // Key exchanges and requests after a notice keep their backoff.
@@ -83,31 +85,22 @@ impl Neighbour {
             RequestState::Pending {
                 gateway, timeout, ..
             } => (timeout, Some(gateway)),
-            RequestState::Idle { not_before } if self.needs_grant(cache) => (not_before, None),
+            // A key exchange takes three round trips, and scheduled syncs cannot spare it a frame.
+            RequestState::Idle { not_before } if self.get_pair_key(cache).is_none() => {
+                (not_before, None)
+            }
+            RequestState::Idle { not_before } if self.needs_grant(cache) => {
+                (not_before.max(self.needed_at), None)
+            }
             RequestState::Idle { not_before } => {
-                let refresh_gateway = self.get_refresh_gateway();
-                let awaits_refresh = refresh_gateway
-                    .is_some_and(|gateway| !is_early || context.traffic.has_queue(gateway));
-                let margin = REPAIR_MARGIN * if awaits_refresh { 1 } else { 2 };
-                (
-                    not_before.max(self.proof_deadline - margin),
-                    refresh_gateway,
-                )
+                let repair_at = self.proof_deadline - REPAIR_MARGIN;
+                // A proof that was fresh during this contact should have had a successor.
+                let late_gateway = (self.needed_at + SYNC_PERIOD_MAX < repair_at)
+                    .then(|| context.traffic.get_primary());
+                (not_before.max(self.needed_at).max(repair_at), late_gateway)
             }
         };
-        let mut gateway = self.select_gateway(context, late_gateway)?;
-        // One timeout is more probably a lost frame than a second faulty gateway.
-        if context.traffic.is_suspected(gateway)
-            && !matches!(
-                self.request,
-                RequestState::Pending {
-                    late_gateway: Some(_),
-                    ..
-                }
-            )
-        {
-            gateway = self.select_gateway(context, None)?;
-        }
+        let gateway = self.select_gateway(context, late_gateway)?;
         Some(PlannedRequest {
             due_at: match self.get_pair_key(cache) {
                 Some(_) => due_at,
@@ -119,10 +112,13 @@ impl Neighbour {
     }
 
     /// Returns the rank and the due time of a contact that lacks a pair key.
-    pub(super) fn rank_exchange(&self, cache: &PeerCache) -> Option<(ExchangeRank, MonotonicTime)> {
-        let contact = self
-            .contact
-            .filter(|_| self.get_pair_key(cache).is_none())?;
+    pub(in crate::peer) fn rank_exchange(
+        &self,
+        cache: &PeerCache,
+    ) -> Option<(ExchangeRank, MonotonicTime)> {
+        if !self.needs_proofs() || self.get_pair_key(cache).is_some() {
+            return None;
+        }
         let (attempt_count, due_at) = match self.request {
             RequestState::Idle { not_before } => (0, not_before),
             RequestState::Pending {
@@ -132,14 +128,16 @@ impl Neighbour {
             } => (timeout_count.min(SILENT_TIMEOUT_COUNT) + 1, timeout),
         };
         let rank = ExchangeRank {
-            is_approaching: contact.proximity == Proximity::Approaching,
+            is_approaching: self
+                .contact
+                .is_none_or(|contact| contact.proximity == Proximity::Approaching),
             attempt_count,
         };
         Some((rank, due_at))
     }
 
     /// Selects the gateway after `previous`, or the preferred one, among those without a notice.
-    pub(super) fn select_gateway(
+    pub(in crate::peer) fn select_gateway(
         &self,
         context: &PeerContext<'_>,
         previous: Option<usize>,
@@ -149,7 +147,7 @@ impl Neighbour {
     }
 
     /// Starts the timeout of `request`, and returns the kind of its proof.
-    pub(super) fn start_request(
+    pub(in crate::peer) fn start_request(
         &mut self,
         context: &mut PeerContext<'_>,
         request: PlannedRequest,
@@ -187,8 +185,9 @@ impl Neighbour {
         }
     }
 
-    /// Ends the timeout of a pending request. Key exchanges and requests after a notice keep their backoff.
-    pub(super) fn expire_request(&mut self, cache: &PeerCache) {
+    /// Ends the timeout of a pending request, and returns whether it did.
+    /// Key exchanges and requests after a notice keep their backoff.
+    pub(in crate::peer) fn expire_request(&mut self, cache: &PeerCache) -> bool {
         if self.get_pair_key(cache).is_some()
             && !self.has_notice()
             && let RequestState::Pending {
@@ -196,12 +195,14 @@ impl Neighbour {
             } = &mut self.request
         {
             *timeout = *sent_at;
+            return true;
         }
+        false
     }
 
     /// Gives an exchange that has just advanced until `time`. Each state waits at most twice, so that
     /// a faulty gateway cannot defer a request for long.
-    pub(super) fn defer_request(&mut self, time: MonotonicTime) {
+    pub(in crate::peer) fn defer_request(&mut self, time: MonotonicTime) {
         if self.deferral_count < 2 {
             self.deferral_count += 1;
             let (RequestState::Idle { not_before: due_at }
@@ -212,39 +213,37 @@ impl Neighbour {
         }
     }
 
-    /// Returns whether a proof of `kind` from `gateway` needs an answer. Two requests that cross
-    /// before their first timeout answer each other.
-    pub(super) fn needs_answer(&self, kind: ProofKind, gateway: usize) -> bool {
+    /// Returns whether a proof of `kind` from `gateway` needs an answer at once. A first request does not
+    /// if the robot has sent a proof in this period, because the gateway then delivers that one.
+    pub(in crate::peer) fn needs_answer(
+        &self,
+        now: MonotonicTime,
+        kind: ProofKind,
+        gateway: usize,
+    ) -> bool {
         match kind {
             ProofKind::Answer | ProofKind::Refresh => false,
             ProofKind::Retransmission => {
                 !matches!(self.request, RequestState::Pending { gateway: own, timeout_count: 0, .. } if own == gateway)
             }
-            ProofKind::Request => !matches!(
-                self.request,
-                RequestState::Pending {
-                    late_gateway: None,
-                    ..
-                }
-            ),
+            ProofKind::Request => self.proof_sent_at + SYNC_PERIOD_MAX <= now,
         }
     }
 
     /// Returns whether a contact's request has had [`SILENT_TIMEOUT_COUNT`] timeouts.
-    pub(super) fn is_request_stalled(&self) -> bool {
-        self.contact.is_some()
+    pub(in crate::peer) fn is_request_stalled(&self) -> bool {
+        self.needs_proofs()
             && matches!(self.request, RequestState::Pending { timeout_count, .. } if timeout_count >= SILENT_TIMEOUT_COUNT)
     }
 
     /// Ends the request if an item from `gateway` has supplied all that was missing.
-    pub(super) fn finish_request(
+    pub(in crate::peer) fn finish_request(
         &mut self,
         context: &mut PeerContext<'_>,
         cache: &PeerCache,
         gateway: usize,
     ) {
         let RequestState::Pending {
-            gateway: request_gateway,
             late_gateway,
             timeout_count,
             ..
@@ -255,21 +254,20 @@ impl Neighbour {
         if self.needs_grant(cache) || self.proof_deadline <= context.now + REPAIR_MARGIN {
             return;
         }
-        // A refresh that the peer never sent is no fault of a gateway.
-        let is_miss = timeout_count > 0 || self.get_refresh_gateway().is_some();
-        // A request goes through a suspected gateway only after two misses of another.
-        for _ in 0..=u8::from(gateway == request_gateway && context.traffic.is_suspected(gateway)) {
-            context
-                .traffic
-                .record_answer(context.now, gateway, late_gateway.filter(|_| is_miss));
+        match late_gateway {
+            None => context.traffic.record_answer(gateway),
+            // Scheduled syncs are retried, so no lost frame explains a missing refresh.
+            Some(late_gateway) if late_gateway != gateway && timeout_count == 0 => {
+                context.traffic.record_fault(late_gateway)
+            }
+            Some(late_gateway) if late_gateway != gateway => {
+                context.traffic.record_miss(late_gateway)
+            }
+            Some(_) => {}
         }
         // A peer that answers with old proofs cannot make the robot ask continuously.
         self.request = RequestState::Idle {
             not_before: context.now + REPAIR_MARGIN / 2,
         };
-    }
-
-    fn get_refresh_gateway(&self) -> Option<usize> {
-        self.newest_proof?.refresh_gateway
     }
 }

@@ -1,8 +1,10 @@
 //! The result of a peer check, and the events that say when to repeat one.
 
-use qlease_core::MonotonicTime;
+use qlease_core::{MonotonicTime, ZoneId, ZoneSet};
 
-use super::PeerHandle;
+/// Identifies one contact. A handle is never reused, so that of an ended contact stays untrusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerHandle(pub(crate) u64);
 
 /// Whether a peer holds a lease for a zone (R4, R9, R10).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +23,29 @@ impl Verdict {
     /// Returns whether the verdict is [`Verdict::Trusted`].
     pub fn is_trusted(self) -> bool {
         matches!(self, Self::Trusted { .. })
+    }
+}
+
+/// What a robot knows of a trusted peer, for all zones at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerLease<'a> {
+    /// The zones in which the peer is trusted.
+    pub zones: &'a ZoneSet,
+    /// The earlier of the certificate's deadline (R4) and the key proof's deadline (R9).
+    pub valid_until: MonotonicTime,
+}
+
+impl PeerLease<'_> {
+    /// Returns the verdict for `zone`.
+    #[inline]
+    pub fn check_zone(self, zone: ZoneId) -> Verdict {
+        if self.zones.contains(zone) {
+            Verdict::Trusted {
+                valid_until: self.valid_until,
+            }
+        } else {
+            Verdict::Untrusted(DistrustReason::ZoneNotAdmitted)
+        }
     }
 }
 

@@ -1,37 +1,15 @@
 //! The peer methods of [`Robot`].
 
-use core::net::{Ipv4Addr, SocketAddr};
+use core::net::SocketAddr;
 
-use qlease_core::{MonotonicTime, RobotId, ZoneId, ZoneSet};
+use qlease_core::pose::{PeerPose, Pose};
+use qlease_core::{MonotonicTime, RobotId, ZoneId};
 
-use super::{
+use super::Robot;
+use crate::peer::{
     ContactError, DistrustReason, MessageAuthenticator, MessageError, PairKeyRecord, PeerHandle,
-    PeerStatistics, Proximity, Verdict,
+    PeerLease, PeerStatistics, Proximity, Verdict,
 };
-use crate::{Event, Robot};
-
-/// What a robot knows of a trusted peer, for all zones at once.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct PeerLease<'a> {
-    /// The zones in which the peer is trusted.
-    pub zones: &'a ZoneSet,
-    /// The earlier of the certificate's deadline (R4) and the key proof's deadline (R9).
-    pub valid_until: MonotonicTime,
-}
-
-impl PeerLease<'_> {
-    /// Returns the verdict for `zone`.
-    #[inline]
-    pub fn check_zone(self, zone: ZoneId) -> Verdict {
-        if self.zones.contains(zone) {
-            Verdict::Trusted {
-                valid_until: self.valid_until,
-            }
-        } else {
-            Verdict::Untrusted(DistrustReason::ZoneNotAdmitted)
-        }
-    }
-}
 
 impl Robot {
     /// Starts to authenticate the robot `robot_id`, and keeps doing so until [`Self::end_contact`].
@@ -68,35 +46,30 @@ impl Robot {
         self.open_contact(now, robot_id, Proximity::Approaching)
     }
 
-    /// Queues an [`Event::PeerLocated`] with an address for [`Self::begin_contact`]. It sends nothing.
-    pub fn request_peer_address(&mut self, robot_id: &RobotId) {
-        self.outbox.push_event(Event::PeerLocated {
-            robot_id: robot_id.clone(),
-            address: (Ipv4Addr::UNSPECIFIED, 0).into(),
-            gateway_index: 0,
-        });
+    /// Sets the pose that the robot had at `sample_time`. While it has a recent one, its key proofs cover
+    /// it, and it authenticates the peers that its gateway introduces.
+    pub fn set_pose(&mut self, now: MonotonicTime, sample_time: MonotonicTime, pose: Pose) {
+        self.peers.pose_clock.set_pose(now, sample_time, pose);
+    }
+
+    /// Iterates over the introduced peers that have proved a pose (P6). Each handle works like a
+    /// contact's until the introductions end, whatever contacts the application opens or ends.
+    pub fn iter_located_peers(&self) -> impl Iterator<Item = (PeerHandle, &RobotId, &PeerPose)> {
+        self.peers.iter_located_peers()
     }
 
     /// Stops sending to the peer. Its pair key and grant stay cached.
     pub fn end_contact(&mut self, handle: PeerHandle) {
-        if let Some(neighbour) = self.peers.neighbours.get_mut(handle)
-            && let Some(contact) = neighbour.contact.take()
-            && contact.proximity == Proximity::Near
-            && contact.is_reported
-        {
-            self.contact_log.record_contact(&neighbour.robot_id);
+        if let Some(robot_id) = self.peers.end_contact(handle) {
+            self.contact_log.record_contact(robot_id);
         }
     }
 
     /// Sets whether the contact reports after the current one list a near contact, as they do by
     /// default. Its authentication continues.
     pub fn set_contact_reported(&mut self, handle: PeerHandle, is_reported: bool) {
-        if let Some(neighbour) = self.peers.neighbours.get_mut(handle)
-            && let Some(contact) = &mut neighbour.contact
-            && core::mem::replace(&mut contact.is_reported, is_reported) != is_reported
-            && contact.proximity == Proximity::Near
-        {
-            self.contact_log.record_contact(&neighbour.robot_id);
+        if let Some(robot_id) = self.peers.set_contact_reported(handle, is_reported) {
+            self.contact_log.record_contact(robot_id);
         }
     }
 
@@ -108,13 +81,7 @@ impl Robot {
 
     /// Returns the handle of the contact with `robot_id`.
     pub fn find_contact(&self, robot_id: &RobotId) -> Option<PeerHandle> {
-        Some(
-            self.peers
-                .neighbours
-                .find_neighbour(robot_id)?
-                .contact?
-                .handle,
-        )
+        self.peers.find_contact(robot_id)
     }
 
     /// Returns whether the peer is trusted in `zone` at `now`. It reads local state only.
@@ -131,19 +98,8 @@ impl Robot {
         now: MonotonicTime,
         handle: PeerHandle,
     ) -> Result<PeerLease<'_>, DistrustReason> {
-        let neighbour = self
-            .peers
-            .neighbours
-            .get(handle)
-            .ok_or(DistrustReason::NoContact)?;
-        let certificate_deadline = self.view.get_valid_until();
-        if now >= certificate_deadline {
-            return Err(DistrustReason::NoCertificate);
-        }
-        Ok(PeerLease {
-            zones: neighbour.get_zones(&self.peers.cache, now)?,
-            valid_until: certificate_deadline.min(neighbour.proof_deadline),
-        })
+        self.peers
+            .get_peer_lease(now, self.view.get_valid_until(), handle)
     }
 
     /// Computes the authenticator with which the peer can verify `payload`. The application
@@ -175,11 +131,11 @@ impl Robot {
 
     /// Stores the nonces that [`Self::verify_response`] needs from now on, in at most 16 KiB.
     pub fn enable_challenges(&mut self) {
-        self.peers.nonces.supports_challenges = true;
+        self.peers.enable_challenges();
     }
 
     /// Verifies that the peer is trusted in `zone` at `now`, and that it authenticated `payload` for
-    /// this robot, up to [`CHALLENGE_TIMEOUT`](super::CHALLENGE_TIMEOUT) ago and in any order. Returns
+    /// this robot, up to [`CHALLENGE_TIMEOUT`](crate::peer::CHALLENGE_TIMEOUT) ago and in any order. Returns
     /// the verdict's `valid_until`.
     ///
     /// It detects no replay, so `payload` must contain a random nonce that the caller accepts once.
@@ -210,15 +166,7 @@ impl Robot {
 
     /// Returns the pair keys to persist. Grants are not persisted: R10 would discard them.
     pub fn export_pair_keys(&self) -> impl Iterator<Item = PairKeyRecord> {
-        self.peers.cache.iter().filter_map(|entry| {
-            let key = entry.key.get_pair_key()?;
-            Some(PairKeyRecord {
-                owner_key_hash: self.peers.identity.key.get_key_hash(),
-                robot_id: entry.get_robot_id().clone(),
-                key_hash: key.peer_key_hash,
-                secret: *key.secret,
-            })
-        })
+        self.peers.export_pair_keys()
     }
 
     /// Restores a persisted pair key, unless the robot already has one for `record.robot_id`.
@@ -230,6 +178,6 @@ impl Robot {
 
     /// Returns the counters of the peer protocol.
     pub fn get_peer_statistics(&self) -> PeerStatistics {
-        self.peers.statistics
+        self.peers.get_statistics()
     }
 }

@@ -1,0 +1,139 @@
+//! The delivery: a gateway's reply to a [`Sync`](super::Sync), or a push between two replies.
+
+use alloc::vec::Vec;
+
+use borsh::{BorshDeserialize, BorshSerialize, io};
+
+use super::compact::{
+    read_indexes, read_list, read_version, write_indexes, write_list, write_version,
+};
+use super::proof::{DeliveredProof, PROOF_FLAG};
+use super::sync::{ExchangeMessage, RelayTimestamp};
+use crate::codec::create_data_error;
+use crate::radio::{Membership, Refusal, Summary};
+use crate::{ChainExtension, GrantIndex, ReplicaId, RobotId, SiteVersion};
+
+/// What a gateway has for a robot. A reply that exceeds a datagram is divided into several
+/// deliveries, and the last has the summary or the refusal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Delivery {
+    /// The timestamp of the robot's latest sync, advanced by the time since its arrival. Its age is a
+    /// round-trip sample.
+    pub echo: Option<RelayTimestamp>,
+    /// The items, which the robot handles in order.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
+    pub items: Vec<DeliveryItem>,
+}
+
+/// One entry of a [`Delivery`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum DeliveryItem {
+    /// A key proof. It names its sender by index only if the robot probably holds that grant.
+    Proof(DeliveredProof),
+    /// A step of a key exchange from `peer`.
+    Exchange {
+        peer: RobotId,
+        message: ExchangeMessage,
+    },
+    /// A peer's grant.
+    Grant(Membership),
+    /// The gateway's claim that `peer`, which may be the recipient, has no grant in `site_version`.
+    Removed {
+        peer: RobotId,
+        site_version: SiteVersion,
+    },
+    /// Answers a [`LeaseRequest`](super::LeaseRequest).
+    Summary(Summary),
+    /// Answers a [`LeaseRequest`](super::LeaseRequest).
+    Refusal(Refusal),
+    /// The newest chain values of `site_version`, which a gateway pushes at the end of a stall.
+    ChainValues {
+        site_version: SiteVersion,
+        links: Vec<(ReplicaId, ChainExtension)>,
+    },
+    /// Advice for the robot's next syncs. Without it, both fields are 0.
+    Schedule(Schedule),
+    /// The robots that will be near within the next periods, according to their poses. The robot
+    /// sends proofs to them until two periods pass without another introduction.
+    Introductions(Vec<GrantIndex>),
+}
+
+/// A gateway's advice on when to sync. The robot bounds both fields.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    /// How much later than one period after this sync the next should leave. A negative value advances
+    /// all later syncs and renewals. A positive one delays only the next, and counts as latency (P5).
+    pub shift_ms: i16,
+    /// How long the site's robots have recently been out of reach, as in roaming gaps: the `delay_ms`
+    /// that all but 3 in 1,000 of the scheduled syncs at this gateway stayed below.
+    pub outage_ms: u16,
+}
+
+const EXCHANGE_TYPE: u8 = 0;
+const GRANT_TYPE: u8 = 1;
+const REMOVED_TYPE: u8 = 2;
+const SUMMARY_TYPE: u8 = 3;
+const REFUSAL_TYPE: u8 = 4;
+const CHAIN_VALUES_TYPE: u8 = 5;
+const SCHEDULE_TYPE: u8 = 6;
+const INTRODUCTIONS_TYPE: u8 = 7;
+
+impl BorshSerialize for DeliveryItem {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Proof(proof) => proof.serialize(writer),
+            Self::Exchange { peer, message } => (EXCHANGE_TYPE, peer, message).serialize(writer),
+            Self::Grant(membership) => (GRANT_TYPE, membership).serialize(writer),
+            Self::Removed { peer, site_version } => {
+                (REMOVED_TYPE, peer).serialize(writer)?;
+                write_version(site_version, writer)
+            }
+            Self::Summary(summary) => (SUMMARY_TYPE, summary).serialize(writer),
+            Self::Refusal(refusal) => (REFUSAL_TYPE, refusal).serialize(writer),
+            Self::ChainValues {
+                site_version,
+                links,
+            } => {
+                CHAIN_VALUES_TYPE.serialize(writer)?;
+                write_version(site_version, writer)?;
+                write_list(links, writer)
+            }
+            Self::Schedule(schedule) => (SCHEDULE_TYPE, schedule).serialize(writer),
+            Self::Introductions(indexes) => {
+                INTRODUCTIONS_TYPE.serialize(writer)?;
+                write_indexes(indexes, writer)
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for DeliveryItem {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Ok(match u8::deserialize_reader(reader)? {
+            flags @ PROOF_FLAG.. => Self::Proof(DeliveredProof::read_after_flags(flags, reader)?),
+            EXCHANGE_TYPE => Self::Exchange {
+                peer: RobotId::deserialize_reader(reader)?,
+                message: ExchangeMessage::deserialize_reader(reader)?,
+            },
+            GRANT_TYPE => Self::Grant(Membership::deserialize_reader(reader)?),
+            REMOVED_TYPE => Self::Removed {
+                peer: RobotId::deserialize_reader(reader)?,
+                site_version: read_version(reader)?,
+            },
+            SUMMARY_TYPE => Self::Summary(Summary::deserialize_reader(reader)?),
+            REFUSAL_TYPE => Self::Refusal(Refusal::deserialize_reader(reader)?),
+            CHAIN_VALUES_TYPE => Self::ChainValues {
+                site_version: read_version(reader)?,
+                links: read_list(reader)?,
+            },
+            SCHEDULE_TYPE => Self::Schedule(Schedule::deserialize_reader(reader)?),
+            INTRODUCTIONS_TYPE => Self::Introductions(read_indexes(reader)?),
+            item_type => {
+                return Err(create_data_error(format_args!(
+                    "unknown delivery item type {item_type:#04x}"
+                )));
+            }
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! Peers that a gateway introduces, because their poses approach the robot's.
+//!
+//! An introduction gives no trust. It only makes the robot exchange key proofs with the peer, as for an
+//! approaching contact, so a lying gateway can at most waste or withhold some of them.
+
+use core::time::Duration;
+
+use qlease_core::pose::PeerPose;
+use qlease_core::{GrantIndex, RobotId};
+
+use super::neighbour::{Introduction, Neighbour};
+use super::{PeerContext, PeerHandle, PeerSet};
+
+/// Outlasts one missed reply at the longest period.
+const INTRODUCTION_LIFETIME: Duration = Duration::from_millis(1500);
+/// Scheduled syncs deliver the first proof within this time, unless a gateway withholds it.
+const FIRST_PROOF_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Robots of 0.7 m fill half of the floor within 5 m at this count.
+const INTRODUCTION_COUNT_MAX: usize = 128;
+
+impl PeerSet {
+    pub(crate) fn iter_located_peers(
+        &self,
+    ) -> impl Iterator<Item = (PeerHandle, &RobotId, &PeerPose)> {
+        self.neighbours.iter().filter_map(|neighbour| {
+            Some((
+                neighbour.introduction?.handle,
+                &neighbour.robot_id,
+                neighbour.pose.as_ref()?,
+            ))
+        })
+    }
+
+    pub(super) fn handle_introductions(
+        &mut self,
+        context: &PeerContext<'_>,
+        gateway: usize,
+        indexes: &[GrantIndex],
+    ) {
+        let now = context.now;
+        if !self.pose_clock.has_pose(now) {
+            return;
+        }
+        let mut count = self
+            .neighbours
+            .iter()
+            .filter(|neighbour| neighbour.introduction.is_some())
+            .count();
+        for &index in indexes.iter().take(INTRODUCTION_COUNT_MAX) {
+            let Some(robot_id) = self.find_granted_robot(index) else {
+                self.extra_syncs[gateway].push_lookup(index, Some(now));
+                continue;
+            };
+            let known = self.neighbours.find_neighbour(&robot_id);
+            let is_new = known.is_none_or(|neighbour| neighbour.introduction.is_none());
+            if is_new && (count == INTRODUCTION_COUNT_MAX || robot_id == self.identity.robot_id) {
+                continue;
+            }
+            count += usize::from(is_new);
+            let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
+            let (neighbour, handle) = self.neighbours.find_or_insert(&robot_id, || {
+                Neighbour::new(&robot_id, cache, gateway_count)
+            });
+            if is_new {
+                neighbour.begin_need(now + FIRST_PROOF_TIMEOUT);
+            }
+            neighbour.introduction = Some(Introduction {
+                handle: neighbour.introduction.map_or(handle, |held| held.handle),
+                expiry: now + INTRODUCTION_LIFETIME,
+            });
+            neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
+        }
+    }
+}

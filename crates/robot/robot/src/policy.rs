@@ -1,0 +1,161 @@
+//! Every constant that decides when a robot sends. `journal/sync-exchange.md` has the measurements.
+
+use core::time::Duration;
+
+use qlease_core::Backoff;
+
+/// A duration that follows a gateway's round trip.
+pub(crate) struct AdaptiveTimer {
+    round_trip_count: u32,
+    pub(crate) minimum: Duration,
+    pub(crate) maximum: Duration,
+    /// The timeouts after which each further one doubles the duration.
+    pub(crate) backoff_threshold: u32,
+}
+
+impl AdaptiveTimer {
+    pub(crate) fn compute_duration(&self, round_trip: Duration, timeout_count: u32) -> Duration {
+        let initial = (round_trip * self.round_trip_count).max(self.minimum);
+        Backoff::new(initial, self.maximum)
+            .compute_delay(timeout_count.saturating_sub(self.backoff_threshold))
+    }
+}
+
+// Round trips and the choice of gateway.
+
+/// A longer round trip shows a queue. It is also the estimate before the first sample.
+pub(crate) const IDLE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
+/// The inverse of a new sample's weight in the round trip. A lower sample has half that weight, or the
+/// traffic would return before the queue has drained.
+pub(crate) const ROUND_TRIP_SMOOTHING: u32 = 4;
+/// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
+pub(crate) const ROUND_TRIP_RATIO_MAX: u32 = 4;
+/// The radio is congested if more than this share of recent round trips had a queue. One shows little:
+/// a busy access point has moments without a queue, and an idle one has jitter.
+pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.25;
+/// The weight of a round trip in that share. Five in a row reach the limit.
+pub(crate) const QUEUE_SHARE_GAIN: f32 = 1.0 / 16.0;
+/// What remains of a gateway's miss count after it has answered in time.
+pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
+/// What remains of every gateway's miss count after a sync period.
+pub(crate) const MISS_DECAY_PER_PERIOD: f32 = 15.0 / 16.0;
+/// The robot leaves a gateway whose miss count exceeds another's by this. One miss is a lost frame.
+pub(crate) const MISS_COUNT_EXCESS_MAX: f32 = 1.4;
+/// A first retry avoids a gateway with this many more misses than the primary.
+pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
+
+// Scheduled syncs.
+
+/// The period on a site with long outages, unless the radio is congested.
+pub(crate) const OUTAGE_SYNC_PERIOD: Duration = Duration::from_millis(500);
+/// A gateway's report of shorter outages is ignored, because those end no lease or proof.
+pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
+/// The outages that a robot prepares for after such a report: the longest roaming gap and a retry.
+pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1150);
+/// The longest delay of one sync that a gateway can ask for.
+pub(crate) const SYNC_DELAY_MAX: Duration = Duration::from_millis(50);
+/// A gateway can advance the schedule by one part in this many of the elapsed time.
+pub(crate) const SYNC_ADVANCE_DIVISOR: u32 = 8;
+/// Without a reply to this many requests, proofs travel only in the retries of the scheduled sync.
+pub(crate) const OUTAGE_REQUEST_COUNT: u32 = 4;
+/// Without a reply to this many requests and for this long, a robot sends only its scheduled syncs. A
+/// burst of loss lasts for a number of frames, and a roaming gap for a time.
+pub(crate) const SILENCE_REQUEST_COUNT: u32 = 12;
+pub(crate) const SILENCE_DURATION: Duration = Duration::from_millis(1100);
+
+// Key proofs between scheduled syncs.
+
+/// A queue lengthens the round trip, so that more proofs share each frame. Key exchanges cannot share
+/// frames, and start at this spacing too.
+pub(crate) const SYNC_SPACING: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 2,
+    minimum: Duration::from_millis(20),
+    maximum: Duration::from_millis(400),
+    backoff_threshold: 0,
+};
+/// An answer takes two round trips.
+pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 4,
+    minimum: Duration::from_millis(35),
+    maximum: Duration::from_secs(1),
+    backoff_threshold: 28,
+};
+/// A request waits for spacings only up to this time, so that another gateway can answer within 500 ms.
+pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(200);
+/// After a pause, exchanges whose spacings add up to this start together.
+pub(crate) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
+/// A proof is requested when the held one has this long left.
+pub(crate) const REPAIR_MARGIN: Duration = Duration::from_millis(500);
+/// A missing proof is requested this long before an approaching robot is expected to be near.
+pub(crate) const APPROACH_MARGIN: Duration = Duration::from_millis(200);
+/// A robot answers one peer through one gateway at most once in this time, with bursts of 1 s.
+pub(crate) const ANSWER_INTERVAL: Duration = Duration::from_millis(40);
+/// The same for key exchange messages, each of which can cause two large replies.
+pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
+
+// Transfers of leases, quorum time and epoch changes.
+
+/// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
+/// of a full access point queue. A retry selects no fragments, so a needless one costs little.
+pub(crate) const REPLY_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 3,
+    minimum: Duration::from_millis(30),
+    maximum: Duration::from_millis(250),
+    backoff_threshold: 6,
+};
+/// With this many recent misses of all gateways, the radio is lossy.
+pub(crate) const LOSSY_MISS_COUNT: f32 = 0.25;
+/// Its retries do not wait for each other's replies, because a burst of loss lasts for some frames.
+pub(crate) const LOSSY_RETRY_INTERVAL: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 1,
+    minimum: Duration::from_millis(12),
+    maximum: Duration::from_millis(250),
+    backoff_threshold: 13,
+};
+/// The longest time between retries on a site with long outages, unless the radio is congested.
+pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(60);
+/// The longest pause between the datagrams of one reply. A queue delays them all alike.
+pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_millis(20);
+/// How often a request for missing fragments is repeated without a reply.
+pub(crate) const REPAIR_RETRY_COUNT: u32 = 3;
+/// Half of the renewal budget, which leaves the other half for a download from another gateway.
+pub(crate) const BACKUP_DELAY: Duration = Duration::from_millis(150);
+/// A second download starts only when the first has run for this many of the second gateway's round
+/// trips. On an idle radio that is at once; on a congested one the first download finishes earlier.
+pub(crate) const SECOND_DOWNLOAD_ROUND_TRIP_COUNT: u32 = 4;
+/// Covers a gateway's batching of time nonces and its round trip to the replicas.
+pub(crate) const PENDING_TIMEOUT: Duration = Duration::from_millis(250);
+/// The delay after the first refusal or short lease. Each further one doubles it.
+pub(crate) const POLL_DELAY_INITIAL: Duration = Duration::from_millis(25);
+/// The longest delay between polls during a stall, which bounds the time to recover from it.
+pub(crate) const STALL_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
+/// The longest delay before a gateway that sent an invalid object is asked again.
+pub(crate) const INVALID_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
+/// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
+pub(crate) const STALL_REFUSAL_COUNT: u32 = 4;
+/// Spreads their downloads at the end of the stall. It is the airtime of 185 certificates.
+pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
+
+// Sessions.
+
+/// A gateway that has had nothing for one to two of these intervals gets an empty sync. That keeps a
+/// NAT mapping open, and bounds how long a restarted gateway cannot reach the robot.
+pub(crate) const IDLE_SESSION_INTERVAL: Duration = Duration::from_secs(4);
+/// The timeouts of the handshake.
+pub(crate) const HANDSHAKE_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(150), HELLO_SPREAD);
+/// Spreads the hellos after a gateway's restart.
+pub(crate) const HELLO_SPREAD: Duration = Duration::from_secs(2);
+/// The least time from the first check of a session to its closure. Key proofs expire meanwhile, so the
+/// checks overlap if the round trip is long.
+pub(crate) const SESSION_CHECK_DURATION_MIN: Duration = Duration::from_millis(90);
+pub(crate) const SESSION_CHECK_INTERVAL_MIN: Duration = Duration::from_millis(10);
+/// The wait after the last check.
+pub(crate) const SESSION_CHECK_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
+    round_trip_count: 2,
+    minimum: Duration::from_millis(30),
+    maximum: Duration::from_millis(500),
+    backoff_threshold: 0,
+};
+/// After this many unanswered requests the robot doubts its session. It sends a plain request, or a hello.
+pub(crate) const SESSION_SILENCE_COUNT: u32 = 3;

@@ -1,0 +1,139 @@
+//! Opens and keeps a session with every gateway, so that each can authenticate the robot's forwarded
+//! syncs and push to it.
+
+use alloc::boxed::Box;
+use core::net::SocketAddr;
+
+use qlease_core::MonotonicTime;
+use qlease_core::radio::CookieReply;
+use qlease_core::session::{HandshakeReply, Hello, SessionKey};
+
+use super::Robot;
+use crate::channel::Channel;
+use crate::event::TrafficClass;
+use crate::link::SessionStep;
+use crate::policy::{HELLO_SPREAD, IDLE_SESSION_INTERVAL};
+use crate::traffic::GatewayIndexes;
+
+impl Robot {
+    /// Sends the hellos and empty syncs that are due.
+    pub(super) fn maintain_sessions(&mut self, now: MonotonicTime) {
+        for gateway in 0..self.renewal.channel.links.len() {
+            while self.renewal.channel.links[gateway].session.due_time <= now {
+                let Channel { links, traffic, .. } = &mut self.renewal.channel;
+                let link = &mut links[gateway];
+                // The scheduled syncs show when a gateway is back, and whether it has the session.
+                if traffic.is_silent(now) && link.session.is_open() {
+                    link.session.due_time = now + IDLE_SESSION_INTERVAL / 4;
+                    continue;
+                }
+                let check_timeout = traffic.compute_session_check_timeout(gateway);
+                match link.session.handle_timeout(now, check_timeout) {
+                    None => {}
+                    Some(SessionStep::Hello) => {
+                        let hello = Hello {
+                            request_id: link.hello_request_id,
+                            robot: self.robot_id.clone(),
+                            public_key: Box::new(self.key.derive_public_key()),
+                        };
+                        self.outbox.push_transmit(
+                            link.address,
+                            hello.encode(),
+                            TrafficClass::Control,
+                        );
+                    }
+                    Some(SessionStep::Sync(kind)) => self.send_empty_sync(now, gateway, kind),
+                }
+            }
+        }
+    }
+
+    /// Handles a welcome, or the notice that a gateway lacks the session.
+    pub(super) fn handle_handshake_reply(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        reply: &HandshakeReply,
+    ) {
+        let Some(gateway) = self
+            .renewal
+            .channel
+            .find_link(source, reply.get_request_id())
+        else {
+            return;
+        };
+        self.record_gateway_reply(now);
+        let session = &mut self.renewal.channel.links[gateway].session;
+        match reply {
+            HandshakeReply::Welcome {
+                welcome,
+                ciphertext,
+                tag,
+            } if session.needs_hello() => {
+                let key = SessionKey::new(&self.key.decapsulate_secret(ciphertext));
+                if key.verify_welcome(welcome, tag) {
+                    session.open(now, key, welcome);
+                }
+            }
+            HandshakeReply::Welcome { .. } => {}
+            HandshakeReply::UnknownSession { .. } => self.begin_session_close(now, gateway),
+        }
+    }
+
+    pub(super) fn handle_cookie(
+        &mut self,
+        now: MonotonicTime,
+        source: SocketAddr,
+        reply: &CookieReply,
+    ) {
+        let Some(gateway) = self.renewal.channel.find_link(source, reply.request_id) else {
+            return;
+        };
+        self.record_gateway_reply(now);
+        if self.renewal.channel.links[gateway].handle_cookie(now, reply) {
+            self.begin_session_close(now, gateway);
+        }
+    }
+
+    /// Tells traffic control which gateways forward the robot's proofs. One that has not confirmed its
+    /// session is used only if no other has, as in a roaming gap.
+    pub(super) fn update_open_gateways(&mut self) {
+        let Channel { links, traffic, .. } = &mut self.renewal.channel;
+        let has_confirmed = links.iter().any(|link| link.session.is_confirmed());
+        let gateways = GatewayIndexes::from_iter((0..links.len()).filter(|&index| {
+            let session = &links[index].session;
+            session.is_open()
+                && session.is_confirmed() == has_confirmed
+                && !self.peers.has_own_notice(index)
+        }));
+        let has_no_gateway = gateways.is_empty();
+        if traffic.set_open_gateways(gateways) {
+            if has_no_gateway {
+                self.peers.expire_requests();
+            }
+            self.peers.restart_timers();
+        }
+    }
+
+    /// Resumes the retries if the gateways were out of reach.
+    pub(super) fn record_gateway_reply(&mut self, now: MonotonicTime) {
+        if self.renewal.record_reply(now) {
+            self.peers.expire_requests();
+            self.peers.restart_timers();
+        }
+    }
+
+    /// After a restart the whole site closes its sessions at once, so a robot that has another gateway
+    /// delays its hello.
+    fn begin_session_close(&mut self, now: MonotonicTime, gateway: usize) {
+        let channel = &mut self.renewal.channel;
+        let mut links = channel.links.iter().enumerate();
+        let hello_time =
+            if links.any(|(index, link)| index != gateway && link.session.is_confirmed()) {
+                now + channel.sample_delay(HELLO_SPREAD)
+            } else {
+                now
+            };
+        channel.links[gateway].session.begin_close(now, hello_time);
+    }
+}

@@ -1,0 +1,396 @@
+//! Assembles syncs from the lease request, the status report and the key proofs, and distributes the
+//! items of deliveries. [`qlease_core::session::sync`] describes the exchange.
+
+use alloc::vec::Vec;
+use core::net::SocketAddr;
+use core::time::Duration;
+
+use qlease_core::radio::{GatewayMessage, Query, Request, Selection};
+use qlease_core::session::{
+    CONTACT_GRANT_COUNT_MAX, Delivery, DeliveryItem, ForwardingTag, LeaseRequest,
+    POSE_PERIOD_DEFAULT, ProofSet, REQUEST_BODY_SIZE_MAX, RelayTimestamp, SYNC_PERIOD_MAX,
+    SessionReply, SessionRequest, Sync, SyncKind, TaggedProofSet, decode_unverified_reply,
+};
+use qlease_core::site_policy::POSE_PERIOD_RANGE_MS;
+use qlease_core::{ClockReading, GrantIndex, MonotonicTime};
+
+use super::Robot;
+use crate::error::{DatagramError, ObjectError};
+use crate::event::TrafficClass;
+use crate::peer::{OutboundProofs, ProofScope};
+use crate::policy::OUTAGE_REPORT_MIN;
+
+/// Covers the rounding of timestamps.
+const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
+
+/// What the robot remembers between syncs.
+#[derive(Debug, Default)]
+pub(super) struct SyncState {
+    /// The time of the latest scheduled sync that has been sent.
+    sent_sync_at: Option<MonotonicTime>,
+    /// The gateway that the robot last asked for its inbox, and its primary at that time.
+    inbox_gateways: Option<[usize; 2]>,
+    /// The earliest time at which another change of the primary causes a sync.
+    next_failover_time: MonotonicTime,
+    /// The [`ProofSet::sequence`] of the latest set.
+    sequence: Option<u32>,
+    /// Constant during a download, because the object's bytes depend on them.
+    contact_grants: Vec<GrantIndex>,
+}
+
+impl Robot {
+    /// Lets the renewal client do its work, and sends all syncs that are due.
+    pub(super) fn send_due_syncs(&mut self, now: MonotonicTime) {
+        if self.renewal.poll_timeout() <= now {
+            self.peers.discard_expired(now);
+            self.renewal.pose_period = self.get_pose_period(now);
+            self.renewal.handle_timeout(now, &mut self.outbox);
+        }
+        for (gateway, request) in core::mem::take(&mut self.renewal.lease_requests) {
+            let lease = self.convert_request(request);
+            let kind = self.select_kind(now);
+            self.send_sync(now, gateway, kind, lease);
+        }
+        // Without quorum time the robot asks for no lease, but operators still need its status.
+        if !self.renewal.clock.has_bound() && self.renewal.pending_sync_at.take().is_some() {
+            self.send_status_sync(now);
+        }
+        if self.renewal.channel.poll_session_timeout() <= now {
+            self.maintain_sessions(now);
+            self.update_open_gateways();
+        }
+        // The previous gateway may have withheld proofs, or may have failed to forward the robot's.
+        let primary = self.renewal.channel.traffic.get_primary();
+        if self
+            .sync
+            .inbox_gateways
+            .is_some_and(|previous| !previous.contains(&primary))
+            && self.renewal.pending_sync_at.is_none()
+            && now >= self.sync.next_failover_time
+        {
+            self.sync.next_failover_time = now + SYNC_PERIOD_MAX;
+            self.send_sync(
+                now,
+                primary,
+                (SyncKind::Retry { delay_ms: 0 }, ProofScope::All),
+                None,
+            );
+        }
+        while self.peers.poll_timeout() <= now
+            && let (peers, mut context) = self.borrow_peers(now)
+            && let Some((gateway, proofs)) = peers.pop_urgent_proofs(&mut context)
+        {
+            let sync = self.create_sync(now, gateway, SyncKind::Extra);
+            self.send_with_proofs(gateway, sync, proofs);
+        }
+    }
+
+    /// Sends a sync that only keeps or confirms the session.
+    pub(super) fn send_empty_sync(&mut self, now: MonotonicTime, gateway: usize, kind: SyncKind) {
+        let request = SessionRequest::Sync(self.create_sync(now, gateway, kind));
+        self.renewal.channel.links[gateway].send_in_session(
+            &mut self.outbox,
+            &request,
+            TrafficClass::Control,
+        );
+    }
+
+    pub(super) fn handle_session_datagram(
+        &mut self,
+        now: ClockReading,
+        source: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DatagramError> {
+        // Two links have one key if a faulty gateway passed the hello on to another.
+        let mut links = self.renewal.channel.links.iter_mut();
+        let gateway = links
+            .position(|link| {
+                link.has_address(source) && link.session.authenticate_datagram(datagram)
+            })
+            .ok_or(DatagramError::UnknownSession)?;
+        self.record_gateway_reply(now.monotonic);
+        self.update_open_gateways();
+        match decode_unverified_reply(datagram)? {
+            SessionReply::ContactsStored(acknowledgement) => {
+                let address = self.renewal.channel.links[gateway].address;
+                self.contact_log
+                    .handle_acknowledgement(address, acknowledgement);
+            }
+            SessionReply::Delivery(delivery) => self.handle_delivery(now, gateway, delivery)?,
+        }
+        Ok(())
+    }
+
+    /// Handles a part of an object, or the summary or refusal of a delivery.
+    pub(super) fn handle_object_reply(
+        &mut self,
+        now: ClockReading,
+        message: GatewayMessage,
+    ) -> Result<(), ObjectError> {
+        if let Some(change) = self.renewal.handle_reply(now, &mut self.outbox, message)? {
+            self.apply_lease_change(now.monotonic, change);
+        }
+        Ok(())
+    }
+
+    fn handle_delivery(
+        &mut self,
+        clocks: ClockReading,
+        gateway: usize,
+        delivery: Delivery,
+    ) -> Result<(), ObjectError> {
+        let now = clocks.monotonic;
+        let round_trip = delivery.echo.and_then(|echo| echo.compute_age(now));
+        if let Some(round_trip) = round_trip {
+            self.renewal
+                .channel
+                .traffic
+                .record_round_trip(gateway, round_trip);
+        }
+        let (mut schedule, mut lease_reply) = (Default::default(), None);
+        for item in delivery.items {
+            match item {
+                DeliveryItem::Summary(summary) => {
+                    lease_reply = Some(GatewayMessage::Summary(summary))
+                }
+                DeliveryItem::Refusal(refusal) => {
+                    lease_reply = Some(GatewayMessage::Refusal(refusal))
+                }
+                DeliveryItem::Schedule(advice) => schedule = advice,
+                DeliveryItem::ChainValues {
+                    site_version,
+                    links,
+                } => {
+                    if Some(site_version) == self.view.get_version()
+                        && let Some(change) =
+                            self.renewal
+                                .extend_lease(clocks, &mut self.outbox, gateway, links)
+                    {
+                        self.apply_lease_change(now, change);
+                    }
+                }
+                item => {
+                    let (peers, mut context) = self.borrow_peers(now);
+                    peers.handle_item(&mut context, gateway, item);
+                }
+            }
+        }
+        let (peers, context) = self.borrow_peers(now);
+        peers.reschedule_requests(&context);
+        if core::mem::take(&mut self.peers.needs_renewal) {
+            self.renewal.request_renewal(now);
+        }
+        let Some(message) = lease_reply else {
+            return Ok(());
+        };
+        if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
+            // An echo from before that sync is false, and would make the robot wait for its peers.
+            if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
+                self.renewal.channel.traffic.record_fault(gateway);
+            }
+            self.reporter.handle_acknowledgement(now);
+            if gateway == self.renewal.channel.traffic.get_primary() {
+                let outage = Duration::from_millis(schedule.outage_ms.into());
+                self.renewal.channel.traffic.has_outages = outage >= OUTAGE_REPORT_MIN;
+                self.renewal.shift_syncs(now, schedule.shift_ms);
+            }
+        }
+        self.handle_object_reply(clocks, message)
+    }
+
+    fn get_pose_period(&self, now: MonotonicTime) -> Option<Duration> {
+        self.peers.pose_clock.has_pose(now).then(|| {
+            let period_ms = self
+                .renewal
+                .get_site_policy()
+                .and_then(|policy| policy.pose_period_ms);
+            period_ms
+                .filter(|period_ms| POSE_PERIOD_RANGE_MS.contains(period_ms))
+                .map_or(POSE_PERIOD_DEFAULT, |period_ms| {
+                    Duration::from_millis(period_ms.into())
+                })
+        })
+    }
+
+    fn convert_request(&mut self, request: Request) -> Option<LeaseRequest> {
+        let Query::Lease(query) = request.query else {
+            return None;
+        };
+        if request.selection == Selection::All && !self.renewal.has_fragments() {
+            let indexes = self
+                .peers
+                .iter_contact_grants()
+                .take(CONTACT_GRANT_COUNT_MAX);
+            self.sync.contact_grants = indexes.collect();
+        }
+        Some(LeaseRequest {
+            request_id: request.request_id,
+            epoch: request.epoch,
+            expiry: query.expiry,
+            attestations: query.attestations,
+            selection: request.selection,
+            contact_grants: match request.selection {
+                Selection::Nothing => Vec::new(),
+                Selection::All | Selection::Missing { .. } => self.sync.contact_grants.clone(),
+            },
+        })
+    }
+
+    /// Selects the pending scheduled sync for a lease request, or a poll if that has been answered.
+    fn select_kind(&mut self, now: MonotonicTime) -> (SyncKind, ProofScope) {
+        match self.renewal.pending_sync_at {
+            None => (SyncKind::Poll, ProofScope::Urgent),
+            Some(time) if self.sync.sent_sync_at.replace(time) != Some(time) => {
+                (SyncKind::Scheduled, ProofScope::All)
+            }
+            Some(time) => {
+                let delay_ms = now.saturating_duration_since(time).as_millis();
+                let delay_ms = delay_ms.try_into().unwrap_or(u16::MAX);
+                (SyncKind::Retry { delay_ms }, ProofScope::All)
+            }
+        }
+    }
+
+    fn send_sync(
+        &mut self,
+        now: MonotonicTime,
+        gateway: usize,
+        (kind, scope): (SyncKind, ProofScope),
+        lease: Option<LeaseRequest>,
+    ) {
+        let mut sync = self.create_sync(now, gateway, kind);
+        sync.lease = lease;
+        if scope == ProofScope::All {
+            self.sync.inbox_gateways = Some([gateway, self.renewal.channel.traffic.get_primary()]);
+            let reason = self.renewal.get_failure_reason();
+            sync.report = self.reporter.create_report(now, &self.view, reason);
+        }
+        let (peers, mut context) = self.borrow_peers(now);
+        let proofs = peers.collect_proofs(&mut context, gateway, scope);
+        self.send_with_proofs(gateway, sync, proofs);
+    }
+
+    fn send_status_sync(&mut self, now: MonotonicTime) {
+        let reason = self.renewal.get_failure_reason();
+        let report = self.reporter.create_report(now, &self.view, reason);
+        let traffic = &self.renewal.channel.traffic;
+        if report.is_some() && !traffic.is_silent(now) {
+            let gateway = traffic.get_primary();
+            let sync = Sync {
+                report,
+                ..self.create_sync(now, gateway, SyncKind::Extra)
+            };
+            self.send_with_proofs(gateway, sync, OutboundProofs::default());
+        }
+    }
+
+    fn create_sync(&self, now: MonotonicTime, gateway: usize, kind: SyncKind) -> Sync {
+        let spacing = self.renewal.channel.traffic.compute_sync_spacing(gateway);
+        Sync {
+            kind,
+            timestamp: RelayTimestamp::new(now),
+            spacing_ms: spacing.as_millis() as u16,
+            site_version: self.view.get_version().unwrap_or_default(),
+            notice_version: self.peers.get_notice_version(gateway),
+            ..Sync::default()
+        }
+    }
+
+    /// Sends `sync` with `outbound`. What does not fit its datagram leaves before it, in extra syncs.
+    fn send_with_proofs(&mut self, gateway: usize, sync: Sync, outbound: OutboundProofs) {
+        let class = match sync.lease {
+            Some(_) => TrafficClass::Renewal,
+            None => TrafficClass::NewContact,
+        };
+        let OutboundProofs { mut items, mut set } = outbound;
+        let mut proofs = set
+            .as_mut()
+            .map(|set| core::mem::take(&mut set.proofs))
+            .unwrap_or_default();
+        let tags_size = 1 + self.renewal.channel.links.len() * size_of::<ForwardingTag>();
+        let set_size = set.as_ref().map_or(0, |set| tags_size + compute_size(set));
+        let compute_space =
+            |sync: &Sync| REQUEST_BODY_SIZE_MAX.saturating_sub(1 + compute_size(sync) + set_size);
+        loop {
+            let mut space = compute_space(&sync);
+            if count_fitting(&items, &mut space) == items.len()
+                && count_fitting(&proofs, &mut space) == proofs.len()
+            {
+                return self.transmit_sync(
+                    gateway,
+                    Sync { items, ..sync },
+                    set.map(|set| ProofSet { proofs, ..set }),
+                    class,
+                );
+            }
+            let mut part = Sync {
+                kind: SyncKind::Extra,
+                lease: None,
+                report: None,
+                ..sync.clone()
+            };
+            let mut space = compute_space(&part);
+            part.items = items.drain(..count_fitting(&items, &mut space)).collect();
+            // A proof under a new pair key must not overtake that key's ciphertext.
+            let proof_count = count_fitting(&proofs, &mut space) * usize::from(items.is_empty());
+            let part_set = set.clone().filter(|_| proof_count > 0).map(|set| ProofSet {
+                proofs: proofs.drain(..proof_count).collect(),
+                ..set
+            });
+            self.transmit_sync(gateway, part, part_set, class.max(TrafficClass::NewContact));
+        }
+    }
+
+    fn transmit_sync(
+        &mut self,
+        gateway: usize,
+        mut sync: Sync,
+        set: Option<ProofSet>,
+        class: TrafficClass,
+    ) {
+        let channel = &mut self.renewal.channel;
+        sync.proofs = set.map(|mut set| {
+            let next = self.sync.sequence.map(|last| last.wrapping_add(1));
+            if let Some(next) =
+                next.filter(|next| next.wrapping_sub(set.sequence).cast_signed() > 0)
+            {
+                set.sequence = next;
+            }
+            self.sync.sequence = Some(set.sequence);
+            set.is_primary = gateway == channel.traffic.get_primary();
+            let encoded_set =
+                borsh::to_vec(&set).expect("a set that fits a datagram has an encoding");
+            let others = channel
+                .links
+                .iter()
+                .enumerate()
+                .filter(|(index, _)| *index != gateway);
+            let keys = others.filter_map(|(_, link)| link.session.get_key());
+            let tags = keys
+                .map(|key| key.compute_forwarding_tag(&encoded_set))
+                .collect();
+            TaggedProofSet { tags, set }
+        });
+        if let Some(link) = channel.links.get_mut(gateway) {
+            link.send_in_session(&mut self.outbox, &SessionRequest::Sync(sync), class);
+        }
+    }
+}
+
+fn compute_size(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("a part of a sync has an encoding")
+}
+
+/// Counts the leading `elements` that fit `space` and a list, and subtracts their size from `space`.
+fn count_fitting(elements: &[impl borsh::BorshSerialize], space: &mut usize) -> usize {
+    let fits_space = |element: &_| {
+        let remainder = space.checked_sub(compute_size(element));
+        remainder.inspect(|&remainder| *space = remainder).is_some()
+    };
+    elements
+        .iter()
+        .take(u8::MAX.into())
+        .map(fits_space)
+        .take_while(|&fits| fits)
+        .count()
+}

@@ -1,0 +1,190 @@
+//! Turns a mailbox into deliveries, with the grants that its proofs need.
+
+use std::time::Duration;
+
+use qlease_core::radio::Membership;
+use qlease_core::session::{
+    DeliveredProof, DeliveryItem, EncodedItems, PeerName, ProofKind, RelayTimestamp,
+};
+use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
+
+use super::{Mailbox, PendingReply};
+use crate::catalog::Catalog;
+use crate::sessions::links::{GrantState, KEY_PROOF_LIFETIME, KnownGrants, Link, ProofState};
+
+/// An older timestamp no longer describes the radio's queue, and is not echoed.
+const ECHO_AGE_MAX: Duration = Duration::from_millis(1500);
+/// How often a grant of an ambiguous version goes with its robot's proofs, in case it was lost.
+const GRANT_REPEAT_INTERVAL: Duration = Duration::from_secs(15);
+
+/// Fills datagrams with items.
+struct DeliveryWriter<'a, F> {
+    now: MonotonicTime,
+    catalog: &'a Catalog,
+    /// The recipient's version.
+    site_version: SiteVersion,
+    /// Whether a retry repeats the delivery.
+    has_inbox: bool,
+    known_grants: &'a mut KnownGrants,
+    items: &'a mut EncodedItems,
+    send_datagram: F,
+}
+
+impl Mailbox {
+    /// Passes the echo and the items of each datagram of `reply`, or else of a push, to `send_delivery`.
+    pub(in crate::sessions) fn take_deliveries(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        reply: Option<PendingReply>,
+        buffer: &mut EncodedItems,
+        mut send_delivery: impl FnMut(Option<RelayTimestamp>, &EncodedItems),
+    ) {
+        let (is_reply, reply) = (reply.is_some(), reply.unwrap_or_default());
+        let echo = self.last_sync.and_then(|(arrival_time, timestamp)| {
+            let age = now.saturating_duration_since(arrival_time);
+            (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
+        });
+        for &peer in &reply.introductions {
+            self.offer_grant(now, peer);
+        }
+        (self.push_deadline, self.last_send_time) = (None, now);
+        self.keys_in_transit.retain_mut(|(_, seen_at)| {
+            *seen_at = (now + 2 * self.spacing).min(*seen_at);
+            now < *seen_at
+        });
+        self.notices.retain_mut(|notice| {
+            notice.first_send_time.get_or_insert(now);
+            !notice.is_expired(now)
+        });
+        let mut writer = DeliveryWriter {
+            now,
+            catalog,
+            site_version: self.site_version,
+            has_inbox: reply.has_inbox,
+            known_grants: &mut self.known_grants,
+            items: buffer,
+            send_datagram: |items: &EncodedItems| send_delivery(echo, items),
+        };
+        // A proof may need the pair key of an exchange, which needs the grant.
+        for (peer, link) in self.links.iter_links() {
+            writer.write_grant(peer, link);
+        }
+        for item in std::mem::take(&mut self.items) {
+            writer.write_item(&item);
+        }
+        for (peer, link) in self.links.iter_links() {
+            writer.write_proof(peer, link);
+            if reply.has_inbox && std::mem::take(&mut link.is_pose_expected) {
+                self.missing_pose_count -= 1;
+                link.awaited_until = link.awaited_until.max(now + reply.late_pose_duration);
+            }
+        }
+        for notice in &self.notices {
+            writer.write_item(&DeliveryItem::Removed {
+                peer: notice.peer.clone(),
+                site_version: notice.site_version,
+            });
+        }
+        if !reply.introductions.is_empty() {
+            writer.write_item(&DeliveryItem::Introductions(reply.introductions));
+        }
+        reply
+            .last_items
+            .iter()
+            .for_each(|item| writer.write_item(item));
+        if is_reply || !writer.items.as_bytes().is_empty() {
+            writer.flush_items();
+        }
+    }
+}
+
+impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
+    fn is_proof_due(&self, link: &Link) -> bool {
+        let is_selected = link.proof_state == ProofState::Urgent
+            || self.has_inbox && link.proof_state == ProofState::Stored;
+        is_selected && link.get_proof(self.now, KEY_PROOF_LIFETIME).is_some()
+    }
+
+    fn write_grant(&mut self, peer: GrantIndex, link: &mut Link) {
+        let proof = link.proof.filter(|_| self.is_proof_due(link));
+        // Retransmissions follow a failover, and their recipients have the grant from the other gateway.
+        let is_unknown = proof.is_some_and(|stored| {
+            stored.proof.kind != ProofKind::Retransmission && !self.known_grants.contains(peer)
+        });
+        let is_due = link.grant_state == GrantState::Due || is_unknown;
+        if !(is_due || proof.is_some() && link.has_ambiguous_version) {
+            return;
+        }
+        if is_due {
+            link.grant_state = GrantState::Idle;
+        }
+        let Some(grant) = self.catalog.site.find_grant(peer) else {
+            return;
+        };
+        let membership = if is_due {
+            self.prove_grant(grant)
+        } else if link.sent_grant_version != grant.version as u16
+            || link.grant_sent_at + GRANT_REPEAT_INTERVAL <= self.now
+        {
+            self.catalog.prove_peer_grant(self.site_version, grant)
+        } else {
+            None
+        };
+        if let Some(membership) = membership {
+            (link.grant_sent_at, link.needs_id) = (self.now, true);
+            link.sent_grant_version = membership.grant.version as u16;
+            if self.has_inbox {
+                link.grant_state = GrantState::InLastReply;
+            }
+            self.known_grants.insert(peer);
+            self.write_item(&DeliveryItem::Grant(membership));
+        }
+    }
+
+    fn prove_grant(&self, grant: &Grant) -> Option<Membership> {
+        let (catalog, version) = (self.catalog, self.site_version);
+        // The newest version helps a recipient that has renewed since its last sync.
+        (catalog.prove_peer_grant(version, grant))
+            .or_else(|| catalog.prove_peer_grant(version, catalog.site.find_replaced_grant(grant)?))
+            .or_else(|| catalog.prove_peer_grant(catalog.site.get_version(), grant))
+    }
+
+    fn write_proof(&mut self, peer: GrantIndex, link: &mut Link) {
+        let Some(stored) = link.proof.filter(|_| self.is_proof_due(link)) else {
+            return;
+        };
+        link.proof_state = if self.has_inbox {
+            ProofState::InLastReply
+        } else {
+            ProofState::Delivered
+        };
+        link.trusted_until = stored.arrival_time + KEY_PROOF_LIFETIME;
+        let name = if !link.needs_id && self.known_grants.contains(peer) {
+            PeerName::Index(peer)
+        } else if let Some(grant) = self.catalog.site.find_grant(peer) {
+            PeerName::Id(grant.robot.clone())
+        } else {
+            return;
+        };
+        self.write_item(&DeliveryItem::Proof(DeliveredProof {
+            peer: name,
+            stamp: stored.stamp,
+            pose: stored.pose,
+            proof: stored.proof,
+        }));
+    }
+
+    fn write_item(&mut self, item: &DeliveryItem) {
+        if !self.items.try_push(item) {
+            self.flush_items();
+            let is_written = self.items.try_push(item);
+            debug_assert!(is_written, "every item fits a datagram");
+        }
+    }
+
+    fn flush_items(&mut self) {
+        (self.send_datagram)(self.items);
+        self.items.clear();
+    }
+}

@@ -1,0 +1,83 @@
+//! Measures how long the site's robots are out of reach, as in roaming gaps, for
+//! [`Schedule::outage_ms`](qlease_core::session::Schedule::outage_ms).
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use qlease_core::MonotonicTime;
+
+const WINDOW_DURATION: Duration = Duration::from_secs(30);
+const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// A shorter outage needs no advice, and a longer one is no roaming gap.
+pub(super) const OUTAGE_RANGE_MS: RangeInclusive<u16> = 300..=1500;
+/// The estimate is the longest outage after this share of the syncs, and at least the third longest.
+const IGNORED_PER_THOUSAND: u64 = 3;
+const IGNORED_COUNT_MIN: usize = 2;
+
+#[derive(Debug, Default)]
+pub(super) struct OutageEstimator {
+    sync_count: AtomicU64,
+    outage_ms: AtomicU16,
+    next_update_us: AtomicU64,
+    window: Mutex<Window>,
+}
+
+/// Oldest first. Each robot adds at most three outages.
+#[derive(Debug, Default)]
+struct Window {
+    sync_counts: VecDeque<(MonotonicTime, u64)>,
+    outages_ms: VecDeque<(MonotonicTime, u16)>,
+}
+
+impl OutageEstimator {
+    pub(super) fn record_sync(&self) {
+        self.sync_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Records that a sync first arrived after `delay_ms`.
+    pub(super) fn record_outage(&self, now: MonotonicTime, delay_ms: u16) {
+        self.window.lock().outages_ms.push_back((now, delay_ms));
+    }
+
+    /// Returns the estimate, or 0 if outages are short or rare.
+    pub(super) fn estimate_outage_ms(&self, now: MonotonicTime) -> u16 {
+        if now.0 >= self.next_update_us.load(Ordering::Relaxed)
+            && let Some(mut window) = self.window.try_lock()
+        {
+            self.next_update_us
+                .store((now + UPDATE_INTERVAL).0, Ordering::Relaxed);
+            let outage_ms = window.update_estimate(now, self.sync_count.load(Ordering::Relaxed));
+            self.outage_ms.store(outage_ms, Ordering::Relaxed);
+        }
+        self.outage_ms.load(Ordering::Relaxed)
+    }
+}
+
+impl Window {
+    fn update_estimate(&mut self, now: MonotonicTime, total_sync_count: u64) -> u16 {
+        let start = now - WINDOW_DURATION;
+        while self
+            .sync_counts
+            .pop_front_if(|(time, _)| *time < start)
+            .is_some()
+        {}
+        while self
+            .outages_ms
+            .pop_front_if(|(time, _)| *time < start)
+            .is_some()
+        {}
+        self.sync_counts.push_back((now, total_sync_count));
+        let sync_count = total_sync_count - self.sync_counts[0].1;
+        let rank = IGNORED_COUNT_MIN.max((sync_count * IGNORED_PER_THOUSAND / 1000) as usize);
+        if self.outages_ms.len() <= rank {
+            return 0;
+        }
+        let mut outages_ms = Vec::from_iter(self.outages_ms.iter().map(|(_, delay_ms)| *delay_ms));
+        *outages_ms
+            .select_nth_unstable_by(rank, |left, right| right.cmp(left))
+            .1
+    }
+}

@@ -1,0 +1,324 @@
+//! Applies syncs, by the rules of [`qlease_core::session::sync`].
+
+use std::time::Duration;
+
+use parking_lot::MutexGuard;
+use qlease_core::session::{
+    DeliveryItem, ExchangeMessage, PeerName, ProofSet, Schedule, Sync, SyncItem, SyncKind,
+    TaggedProofSet,
+};
+use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
+use smallvec::SmallVec;
+
+use super::alignment::{compute_pose_period, compute_shift_ms};
+use super::directory::{Peer, SessionDirectory};
+use super::introductions::Path;
+use super::links::StoredProof;
+use super::mailbox::{Origin, PendingReply};
+use super::outages::OUTAGE_RANGE_MS;
+use super::session::Session;
+use super::{DeliveryContext, Sender, SessionTable};
+
+/// With the next two, a robot can send 1,000 key proofs or 66 key exchange steps a second, or ask for
+/// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
+const ITEM_COST: Duration = Duration::from_millis(1);
+const EXCHANGE_COST: Duration = Duration::from_millis(14);
+const GRANT_COST: Duration = Duration::from_millis(4);
+/// The cost of a pose, which moves the robot in the path grid and causes a search.
+const POSE_COST: Duration = Duration::from_millis(20);
+
+/// A first proof has no clock echo, so a peer is introduced this many periods and this long ahead.
+const HORIZON_PERIOD_COUNT: u32 = 3;
+const HORIZON_MARGIN: Duration = Duration::from_millis(200);
+
+/// Closer syncs of a robot count as one for the site's outages.
+const SYNC_SPACING_MIN: Duration = Duration::from_millis(150);
+/// A robot's outages count this far apart, so that one that lies adds few samples.
+const OUTAGE_SPACING_MIN: Duration = Duration::from_secs(10);
+
+/// What became of one proof.
+enum Receipt {
+    /// The recipient's grant index, and its slot if it has a session.
+    Accepted(GrantIndex, Option<u32>),
+    Refused(RobotId, SiteVersion),
+    Dropped,
+}
+
+impl SessionTable {
+    /// Applies a sync that `sender` has sent to this gateway, and replies with `lease_answer`. Returns
+    /// whether its items and proofs were within the rate limit.
+    pub(crate) fn apply_sync(
+        &self,
+        context: &mut DeliveryContext,
+        sender: &Sender,
+        mut sync: Sync,
+        lease_answer: Option<DeliveryItem>,
+    ) -> bool {
+        let (now, directory) = (context.now, self.directory.read());
+        self.queue_notices(&directory, context);
+        // Another thread may have removed the session since it authenticated `sender`.
+        let Some(mut session) = directory.lock_by_id(sender.header.session_id) else {
+            return true;
+        };
+        let is_within_limit = session.try_charge_cost(now, Some(sender.route), compute_cost(&sync));
+        if !is_within_limit && lease_answer.is_none() {
+            return false;
+        }
+        session.report = sync.report.map(|report| (now, report)).or(session.report);
+        session.sync_route_index = sender.route.index;
+        session.mailbox.record_sync(now, &sync);
+        let set = sync.proofs.take().map(|tagged| tagged.set);
+        let set = set.filter(|_| is_within_limit && sender.removal_version.is_none());
+        let is_scheduled = matches!(sync.kind, SyncKind::Scheduled | SyncKind::Retry { .. });
+        if is_scheduled {
+            self.record_arrival(now, &mut session, sync.kind);
+        }
+        if set.as_ref().map_or(is_scheduled, |set| set.is_primary) {
+            session.mailbox.record_primary(now, Origin::Direct);
+        }
+        if let Some(site_version) = sender.removal_version {
+            session
+                .mailbox
+                .refuse_item(now, sender.robot.clone(), site_version);
+        } else if is_within_limit {
+            for item in std::mem::take(&mut sync.items) {
+                apply_item(&directory, context, &mut session, item);
+            }
+        }
+        if let Some(set) = &set {
+            self.apply_set(&directory, context, &mut session, set, Origin::Direct);
+        }
+        let reply = PendingReply {
+            last_items: Vec::from_iter(lease_answer),
+            ..PendingReply::default()
+        };
+        if is_scheduled {
+            let has_pose = set.is_some_and(|set| set.pose.is_some());
+            self.reply_with_inbox(context, &mut session, sender, (&sync, has_pose), reply);
+        } else if sync.kind == SyncKind::Poll || !reply.last_items.is_empty() {
+            session.send_deliveries(context, Some(reply));
+        }
+        session.queue_deadline(context.queue);
+        is_within_limit
+    }
+
+    /// Applies an encoded [`TaggedProofSet`] from another gateway, and returns whether it is authentic,
+    /// new and within its robot's rate limit.
+    pub(crate) fn apply_forwarded_set(&self, context: &mut DeliveryContext, bytes: &[u8]) -> bool {
+        let Ok(TaggedProofSet { set, .. }) = borsh::from_slice(bytes) else {
+            return false;
+        };
+        let (now, directory) = (context.now, self.directory.read());
+        let name = PeerName::Index(set.sender);
+        let Peer::Present(mut session) = directory.lock_peer(&context.catalog.site, &name) else {
+            return false;
+        };
+        if !(session.key.verify_forwarded(bytes)
+            && session.forwarded_sets.admit_sequence(now, set.sequence)
+            && session.try_charge_cost(now, None, ITEM_COST + compute_set_cost(&set)))
+        {
+            return false;
+        }
+        if set.is_primary && session.forwarded_sets.is_newest(set.sequence) {
+            session.mailbox.record_primary(now, Origin::Forwarded);
+        }
+        self.apply_set(&directory, context, &mut session, &set, Origin::Forwarded);
+        true
+    }
+
+    /// Stores the proofs of `set`. It unlocks `session`, their sender, meanwhile.
+    fn apply_set(
+        &self,
+        directory: &SessionDirectory,
+        context: &mut DeliveryContext,
+        session: &mut MutexGuard<Session>,
+        set: &ProofSet,
+        origin: Origin,
+    ) {
+        let (now, own_slot) = (context.now, session.slot);
+        let sender = (session.grant_index, session.has_ambiguous_version);
+        if origin == Origin::Direct {
+            session
+                .forwarded_sets
+                .record_direct_sequence(now, set.sequence);
+        }
+        if let Some(pose) = &set.pose {
+            let path = Path::new(sender.0, &pose.pose.decode(), now - pose.get_send_delay());
+            self.paths.replace_path(&mut session.path, Some(path));
+        }
+        let receipts: SmallVec<[_; 32]> = MutexGuard::unlocked(session, || {
+            let receipts = set.proofs.iter().map(|item| {
+                match directory.lock_peer(&context.catalog.site, &item.peer) {
+                    Peer::Present(recipient) if recipient.slot == own_slot => Receipt::Dropped,
+                    Peer::Present(mut recipient) => {
+                        if recipient.has_route(now) {
+                            let proof = StoredProof {
+                                arrival_time: now,
+                                sequence: set.sequence,
+                                stamp: set.stamp,
+                                pose: set.pose,
+                                proof: item.proof,
+                            };
+                            recipient.mailbox.store_proof(now, sender, proof, origin);
+                            recipient.queue_deadline(context.queue);
+                        }
+                        Receipt::Accepted(recipient.grant_index, Some(recipient.slot))
+                    }
+                    Peer::Absent(index) => Receipt::Accepted(index, None),
+                    Peer::Removed(robot, version) => Receipt::Refused(robot, version),
+                    Peer::Unknown => Receipt::Dropped,
+                }
+            });
+            receipts.collect()
+        });
+        let mailbox = &mut session.mailbox;
+        for (item, receipt) in set.proofs.iter().zip(receipts) {
+            match receipt {
+                Receipt::Accepted(index, slot) => {
+                    mailbox.record_sent_proof(now, (index, slot), item, origin)
+                }
+                Receipt::Refused(robot, version)
+                    if origin == Origin::Direct && !mailbox.is_ahead_of(version) =>
+                {
+                    mailbox.refuse_item(now, robot, version)
+                }
+                Receipt::Refused(..) | Receipt::Dropped => {}
+            }
+        }
+    }
+
+    /// Sends or holds the reply to a scheduled sync or its retry.
+    fn reply_with_inbox(
+        &self,
+        context: &mut DeliveryContext,
+        session: &mut Session,
+        sender: &Sender,
+        (sync, has_pose): (&Sync, bool),
+        mut reply: PendingReply,
+    ) {
+        let (now, is_retry) = (context.now, sync.kind != SyncKind::Scheduled);
+        if let Some(earlier_reply) = session.mailbox.take_held_reply() {
+            session.send_deliveries(context, Some(*earlier_reply));
+            // A retry has crossed that reply, so it repeats nothing.
+            session.mailbox.end_last_reply(false);
+        }
+        let is_repeated = is_retry && {
+            let (proof_count, grant_count) = session.mailbox.count_last_reply();
+            let cost = ITEM_COST * proof_count + GRANT_COST * grant_count;
+            session.try_charge_cost(now, Some(sender.route), cost)
+        };
+        session.mailbox.end_last_reply(is_repeated);
+        session.mailbox.links.remove_unused_links(now);
+        let mut schedule = Schedule {
+            shift_ms: 0,
+            outage_ms: self.outages.estimate_outage_ms(now),
+        };
+        let period = compute_pose_period(context.catalog);
+        if let Some(path) = session.path.as_ref().filter(|_| has_pose) {
+            let horizon = HORIZON_PERIOD_COUNT * period + HORIZON_MARGIN;
+            reply.introductions = self.paths.find_near_robots(now, path, horizon);
+            if !is_retry {
+                let send_time = session
+                    .send_time_filter
+                    .estimate_send_time(now, sync.timestamp);
+                let site_time = context.catalog.convert_to_site_time(send_time);
+                schedule.shift_ms = compute_shift_ms(site_time, period, path.get_position_m());
+            }
+        }
+        if schedule != Schedule::default() {
+            reply.last_items.insert(0, DeliveryItem::Schedule(schedule));
+        }
+        reply.has_inbox = true;
+        if is_retry || reply.introductions.is_empty() {
+            session.send_deliveries(context, Some(reply));
+        } else {
+            session.mailbox.hold_reply(now, reply, period);
+        }
+    }
+
+    /// Counts a scheduled sync, or the delay of a late retry.
+    fn record_arrival(&self, now: MonotonicTime, session: &mut Session, kind: SyncKind) {
+        if let SyncKind::Retry { delay_ms } = kind
+            && OUTAGE_RANGE_MS.contains(&delay_ms)
+            && now >= session.next_outage_time
+        {
+            self.outages.record_outage(now, delay_ms);
+            session.next_outage_time = now + OUTAGE_SPACING_MIN;
+        }
+        if now >= session.last_sync_time + SYNC_SPACING_MIN {
+            session.last_sync_time = now;
+            self.outages.record_sync();
+        }
+    }
+}
+
+/// Handles an item of `session`, which it unlocks meanwhile.
+fn apply_item(
+    directory: &SessionDirectory,
+    context: &mut DeliveryContext,
+    session: &mut MutexGuard<Session>,
+    item: SyncItem,
+) {
+    let (now, site) = (context.now, &context.catalog.site);
+    let (peer, needs_grant, message) = match item {
+        SyncItem::LookUp(index) if site.find_grant(index).is_some() => {
+            return session.mailbox.look_up_peer(now, index);
+        }
+        SyncItem::LookUp(_) => return,
+        SyncItem::Exchange { peer, .. } if peer == session.robot => return,
+        SyncItem::Exchange {
+            peer,
+            needs_grant,
+            message,
+        } => (peer, needs_grant, message),
+    };
+    let is_start = matches!(message, ExchangeMessage::PublicKey(()));
+    let message = message.insert_key(&session.public_key);
+    let (robot, own_index, mut peer_key) = (session.robot.clone(), session.grant_index, None);
+    let receipt = MutexGuard::unlocked(session, || match directory.lock_named_peer(site, &peer) {
+        Peer::Present(mut recipient) => {
+            if recipient.has_route(now) {
+                peer_key = is_start.then(|| recipient.public_key.clone());
+                recipient.mailbox.offer_grant(now, own_index);
+                recipient.mailbox.push_exchange(now, &robot, message);
+                recipient.queue_deadline(context.queue);
+            }
+            Receipt::Accepted(recipient.grant_index, None)
+        }
+        Peer::Absent(index) => Receipt::Accepted(index, None),
+        Peer::Removed(robot, version) => Receipt::Refused(robot, version),
+        Peer::Unknown => Receipt::Dropped,
+    });
+    let mailbox = &mut session.mailbox;
+    match receipt {
+        Receipt::Accepted(index, _) => mailbox.record_sent_exchange(now, index, needs_grant),
+        Receipt::Refused(robot, version) if !mailbox.is_ahead_of(version) => {
+            mailbox.refuse_item(now, robot, version)
+        }
+        Receipt::Refused(..) | Receipt::Dropped => {}
+    }
+    if let Some(key) = peer_key {
+        mailbox.push_exchange(now, &peer, ExchangeMessage::PublicKey(key));
+    }
+}
+
+fn compute_cost(sync: &Sync) -> Duration {
+    let item_costs = sync.items.iter().map(|item| match item {
+        SyncItem::Exchange { needs_grant, .. } => {
+            ITEM_COST + EXCHANGE_COST + GRANT_COST * u32::from(*needs_grant)
+        }
+        SyncItem::LookUp(_) => ITEM_COST + GRANT_COST,
+    });
+    let set_cost = sync
+        .proofs
+        .iter()
+        .map(|tagged| compute_set_cost(&tagged.set));
+    ITEM_COST + item_costs.chain(set_cost).sum::<Duration>()
+}
+
+fn compute_set_cost(set: &ProofSet) -> Duration {
+    let grant_count = set.proofs.iter().filter(|item| item.needs_grant).count();
+    ITEM_COST * set.proofs.len() as u32
+        + GRANT_COST * grant_count as u32
+        + POSE_COST * set.pose.is_some().into()
+}
