@@ -19,6 +19,9 @@ two surviving directories was an older copy.
 The revocations until confirmation are thus ordinary ones, so histories, searches and `reinstate --revoked-by` need no special case. The state
 is whatever the replay's blocks write, so a new kind of record is restored without any code. The property test compares stored records by key for that reason.
 
+With 100,000 robots, on three cores of a busy machine and in one run, a backup took 3.6 s and 3.7 MB, or 4.5 s and 4.0 MB without the log.
+`init cluster` and seven runs of `init replica` took 22 s together, and confirming all robots 11 s.
+
 ## Details that were not obvious
 
 - **Backups omit signatures,** so inherited entries store their hash instead. A faulty replica could strip an entry of the current cluster in the
