@@ -36,9 +36,8 @@ RUST_TEST_CLASSES = [
     (r"scenarios::latency::", Kind.COMPUTE, 1, SMALL_FLEET),
     (r"scenarios::(smoke::|field_misses::key_rotations_)", Kind.EXCLUSIVE, 3, ""),
     (r"(scenarios|simulation)::", Kind.COMPUTE, 1, ""),
-    (r"cli::(runbook|diagnosis)::", Kind.SHARED, 1, "QLEASE_TEST_NAMESPACE=1"),
     (r"cli::sim::", Kind.EXCLUSIVE, 2, ""),
-    (r"", Kind.SHARED, 1, ""),
+    (r"", Kind.SHARED, 1, "QLEASE_TEST_NAMESPACE=1"),
 ]
 
 

@@ -51,6 +51,7 @@ fn count_processes(directory: &Path) -> usize {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn p1_revocation_survives_sigkill_of_all_replicas() {
     let _lock = acquire_cluster_lock();
     let directory = tempfile::tempdir().unwrap();
@@ -93,6 +94,7 @@ fn p1_revocation_survives_sigkill_of_all_replicas() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn figures_count_the_robots_that_a_revoked_neighbour_slows() {
     let _lock = acquire_cluster_lock();
     let directory = tempfile::tempdir().unwrap();

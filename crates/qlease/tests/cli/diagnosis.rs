@@ -51,6 +51,7 @@ fn start_ready_cluster() -> TestCluster {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn diagnosis_agrees_with_commands_and_processes() {
     let cluster = start_ready_cluster();
     check_slow_links(&cluster);

@@ -157,6 +157,7 @@ async fn check_reports_during_outage(
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn status_reports_follow_a_revocation_and_a_gateway_restart() {
     let _lock = acquire_cluster_lock();
     check_status_reports();

@@ -42,6 +42,7 @@ fn assert_warning(cluster: &TestCluster, text: &str, is_expected: bool) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn feed_needs_a_key_that_administrators_issue_rotate_and_withdraw() {
     let cluster = TestCluster::start();
     cluster.import_robots();
@@ -128,6 +129,7 @@ async fn wait_for_reports(cluster: &TestCluster, key_directory: &str, is_expecte
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn withdrawn_key_loses_the_reports_before_the_next_periodic_poll() {
     let cluster = TestCluster::start();
     cluster.import_robots();

@@ -59,6 +59,7 @@ fn restart_with_file_limit(cluster: &TestCluster, node: Node, file_count_max: u3
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn every_server_is_ready_after_a_key_rotation_despite_a_local_fault() {
     let cluster = TestCluster::start();
     let get_path = |node, name| {

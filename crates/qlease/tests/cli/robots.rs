@@ -78,6 +78,7 @@ fn a_bulk_revocation_needs_a_selector_and_a_confirmation() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn r3_a_revocation_without_a_quorum_is_unknown_until_the_quorum_returns() {
     let cluster = TestCluster::start();
     cluster.import_robots();

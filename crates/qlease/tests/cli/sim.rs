@@ -88,6 +88,7 @@ fn assert_work_was_done(report: &Value) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn fleet_renews_and_revocations_apply_with_two_replicas_killed() {
     let run = run_simulator(
         REVOCATIONS_WITH_TWO_REPLICAS_KILLED,
@@ -99,12 +100,14 @@ fn fleet_renews_and_revocations_apply_with_two_replicas_killed() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn shard_processes_merge_into_one_report() {
     let run = run_simulator(REVOCATIONS_WITH_TWO_REPLICAS_KILLED, &["--processes", "3"]);
     assert_work_was_done(&read_report(&run));
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn robots_slow_down_without_quorum_and_recover_unaided() {
     let scenario = r#"
         duration_s = 12
@@ -122,6 +125,7 @@ fn robots_slow_down_without_quorum_and_recover_unaided() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn no_revocation_is_acknowledged_if_the_quorum_never_returns() {
     let scenario = r#"
         duration_s = 4

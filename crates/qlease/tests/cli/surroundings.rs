@@ -45,6 +45,7 @@ fn wait_for_response(socket_path: &Path, zone: &str, neighbours: Value, expected
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn limit_follows_neighbours_revocations_and_zones_that_are_added_later() {
     let (cluster, runtime) = (TestCluster::start(), Runtime::new().unwrap());
     let [socket, ..] = [("amr-1", "lift"), ("amr-2", "lift"), ("amr-3", "lift")]
@@ -84,6 +85,7 @@ fn limit_follows_neighbours_revocations_and_zones_that_are_added_later() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn lasting_limit_is_reported_with_its_cause_to_metrics_and_explain() {
     let (cluster, runtime) = (TestCluster::start(), Runtime::new().unwrap());
     let socket = start_agent(&cluster, &runtime, "amr-1", "lift");

@@ -41,6 +41,7 @@ fn check_behaviour(behaviour: &str, failover_percent_max: f64) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn dead_or_restarted_gateway_delays_no_later_distrust() {
     for fault in ["kind = 'kill'", "kind = 'kill', duration_s = 0.2"] {
         for report in check_failover(fault, 0.1) {
@@ -50,12 +51,14 @@ fn dead_or_restarted_gateway_delays_no_later_distrust() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn withholding_gateway_costs_a_failover() {
     check_behaviour("withhold_pairs", 0.1);
     check_behaviour("withhold_notices", 0.1);
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn delaying_gateway_costs_a_failover_whatever_its_echoes_say() {
     for behaviour in ["delay_replies", "delay_deliveries", "false_echoes"] {
         check_behaviour(behaviour, 0.1);
@@ -79,6 +82,7 @@ pub(crate) const DENSE_FAILOVER_FAULTS: [&str; 5] = [
 /// Only a failover from a dead gateway keeps full speed on this channel; `field_misses` has the others.
 /// A congested boot can leave the robots at either gateway, so each has the fault in turn.
 #[test]
+#[ignore = "takes over 10 s"]
 fn dense_access_point_keeps_full_speed_in_an_incident_after_a_failover() {
     let radio = "network.radio.robots_per_access_point = 250";
     for fault in DENSE_FAILOVER_FAULTS {

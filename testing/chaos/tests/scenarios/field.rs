@@ -44,6 +44,7 @@ fn assert_full_speed(reports: &[Report]) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn incident_ends_trust_and_full_speed_within_half_a_second() {
     let reports = run_seeds(
         "incident",
@@ -59,6 +60,7 @@ fn incident_ends_trust_and_full_speed_within_half_a_second() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn dense_access_point_keeps_full_speed() {
     assert_full_speed(&run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75)));
 }
@@ -70,11 +72,13 @@ pub(crate) fn run_slow_radio(suite: &str, seed: u64) -> Report {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn slow_radio_keeps_full_speed_with_fn_dsa() {
     assert_full_speed(&map_seeds(|seed| run_slow_radio("fn-dsa-512", seed)));
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn forty_neighbours_keep_full_speed() {
     assert_full_speed(&run_seeds(
         "crowded",
@@ -84,12 +88,14 @@ fn forty_neighbours_keep_full_speed() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn crowded_zone_keeps_full_speed() {
     let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
     assert_full_speed(&run_seeds("crowded-zone", crowd, &resize_site(180)));
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn flooding_robot_slows_no_other() {
     assert_full_speed(&run_seeds(
         "flooding-robot",
@@ -99,6 +105,7 @@ fn flooding_robot_slows_no_other() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn lossy_radio_meets_its_targets() {
     let reports = run_seeds(
         "lossy-radio",
@@ -110,6 +117,7 @@ fn lossy_radio_meets_its_targets() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn jitter_with_loss_keeps_the_renewal_budget() {
     let conditions = "network.radio = { delay_p99_ms = 70, loss_percent = 5 }";
     for seed in 1..=10 {
@@ -119,6 +127,7 @@ fn jitter_with_loss_keeps_the_renewal_budget() {
 
 /// The limit needs the whole fleet: among 300 robots, the lengths of a few gaps decide the result.
 #[test]
+#[ignore = "takes over 10 s"]
 fn roaming_gaps_end_no_lease() {
     let reports = run_seeds("roaming", ROAMING_RADIO, "");
     assert_limits(&reports, DEGRADED, [0.8; 2]);
@@ -126,6 +135,7 @@ fn roaming_gaps_end_no_lease() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn early_contacts_hide_roaming_gaps() {
     let conditions =
         format!("{ROAMING_RADIO}\nneighbours = {{ notice_s = 2, distant_percent = 50 }}");
@@ -137,6 +147,7 @@ fn early_contacts_hide_roaming_gaps() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn zone_closure_slows_no_robot() {
     let bursts = "decisions.bursts = [
         { at_s = 1, duration_s = 5, count = 30, kind = 'admit' },
@@ -146,6 +157,7 @@ fn zone_closure_slows_no_robot() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn withholding_gateway_slows_no_robot() {
     let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
     assert_full_speed(&run_seeds(
@@ -167,6 +179,7 @@ fn withholding_gateway_slows_no_robot_on_many_seeds() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn gateway_that_dies_in_an_incident_slows_no_robot() {
     let conditions = "network.radio.robots_per_access_point = 200
         faults = [{ kind = 'kill', gateways = [{ index = 0 }] }, { kind = 'kill', gateways = [{ index = 1 }] }]";
@@ -180,6 +193,7 @@ fn gateway_that_dies_in_an_incident_slows_no_robot() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn isolated_robots_keep_full_speed() {
     assert_full_speed(&run_seeds(
         "isolated-robots",
@@ -190,6 +204,7 @@ fn isolated_robots_keep_full_speed() {
 
 /// In a smaller site, most pairs would have met during the warm-up.
 #[test]
+#[ignore = "takes over 10 s"]
 fn cold_keys_meet_their_targets() {
     let conditions = "neighbours.pair_keys = 'cold'\nnetwork.radio.capacity_mbit_s = 12";
     for report in run_seeds("cold-keys", conditions, &resize_site(300)) {
@@ -199,6 +214,7 @@ fn cold_keys_meet_their_targets() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn stall_causes_no_renewal_storm() {
     let conditions = "network.radio.robots_per_access_point = 130
         faults = [{ kind = 'pause', duration_s = 3 }]";
@@ -223,6 +239,7 @@ fn small_site_recovers_from_a_stall_within_1500_ms() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn boot_causes_no_persistent_collapse() {
     let conditions = "neighbours.mean_count = 32\nnetwork.radio.robots_per_access_point = 100";
     for report in run_seeds(
@@ -235,6 +252,7 @@ fn boot_causes_no_persistent_collapse() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn thin_uplink_meets_its_targets() {
     let reports = run_seeds("thin-uplink", THIN_UPLINK, NO_NEIGHBOURS);
     assert_limits(&reports, DEGRADED, [0.01; 2]);
@@ -242,18 +260,21 @@ fn thin_uplink_meets_its_targets() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn lossy_thin_uplink_carries_seven_correct_replicas() {
     let overrides = format!("{NO_NEIGHBOURS}\n{NO_FAULTS}\nnetwork.wan.loss_percent = 1");
     assert_full_speed(&run_seeds("thin-uplink", THIN_UPLINK, &overrides));
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn firewall_that_blocks_udp_slows_no_robot() {
     let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.blocks_udp = true");
     assert_full_speed(&run_seeds("thin-uplink", THIN_UPLINK, &overrides));
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn intercontinental_links_meet_their_targets() {
     let conditions = format!("{INTERCONTINENTAL_LINKS}\nnetwork.wan.loss_percent = 0.1");
     let reports = run_seeds("intercontinental", &conditions, NO_NEIGHBOURS);
@@ -263,6 +284,7 @@ fn intercontinental_links_meet_their_targets() {
 
 /// Four sites, one at each location, get as many revocations a second as all 24 of the scenario.
 #[test]
+#[ignore = "takes over 10 s"]
 fn intercontinental_incident_meets_its_targets() {
     let sites =
         ["a", "b", "c", "d"].map(|name| format!("{{ name = '{name}', robot_count = 420 }}"));
@@ -277,6 +299,7 @@ fn intercontinental_incident_meets_its_targets() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn one_percent_loss_between_continents_keeps_the_renewal_budget() {
     let overrides = format!("{NO_NEIGHBOURS}\nnetwork.wan.loss_percent = 1");
     assert_full_speed(&run_seeds(
@@ -316,6 +339,7 @@ pub(crate) fn run_overload(demand_percent: f64, seed: u64) -> Report {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn overload_ends_within_three_seconds() {
     let demand_percent = measure_demand_percent("");
     let reports = map_seeds(|seed| run_overload(demand_percent, seed));
@@ -324,6 +348,7 @@ fn overload_ends_within_three_seconds() {
 
 /// On these seeds, simultaneous requests for signed time overflowed the queue.
 #[test]
+#[ignore = "takes over 10 s"]
 fn signed_time_fits_an_uplink_queue_of_50_ms() {
     let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.queue_ms = 50");
     for seed in [5, 6] {

@@ -31,6 +31,7 @@ fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 #[should_panic(expected = "known bug slow-radio-misses-targets")]
 fn slow_radio_keeps_full_speed() {
     for seed in 1..=30 {
@@ -78,6 +79,7 @@ fn crowded_zone_keeps_full_speed_during_site_changes() {
 
 /// The limit is that of `cold-keys`.
 #[test]
+#[ignore = "takes over 10 s"]
 #[should_panic(expected = "known bug boot-without-pair-keys-slows-robots")]
 fn boot_without_pair_keys_keeps_full_speed() {
     let report =
@@ -140,6 +142,7 @@ fn uplink_queue_of_25_ms_keeps_the_renewal_budget() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 #[should_panic(expected = "known bug radio-overload-ends-leases")]
 fn overload_ends_no_lease() {
     let demand_percent = measure_demand_percent("");
@@ -152,6 +155,7 @@ fn overload_ends_no_lease() {
 
 /// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
 #[test]
+#[ignore = "takes over 10 s"]
 #[should_panic(expected = "known bug radio-overload-ends-leases")]
 fn overload_keeps_most_airtime_useful() {
     let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);

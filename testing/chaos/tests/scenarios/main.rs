@@ -1,6 +1,6 @@
 //! Runs `qlease-chaos` on scenarios and checks its reports.
 //!
-//! - `smoke` runs with `cargo test`, and so do `field`, `faulty_gateway` and `instruments`, in virtual time.
+//! - `field`, `faulty_gateway` and `instruments` use virtual time. `cargo test` ignores the slow ones, which CI runs.
 //! - `suite`, `overload`, `known_failures` and `latency` are ignored by default because they take
 //!   minutes. CI runs them with a tenth of the fleet.
 //! - `field_misses` has the targets that the product misses. CI also runs its ignored tests.

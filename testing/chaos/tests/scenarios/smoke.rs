@@ -22,6 +22,7 @@ fn create_scenario(duration_s: u32, faults: &str) -> Scenario {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn promises_hold_with_two_byzantine_replicas_and_a_restart_of_all_during_a_burst() {
     let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let faults = r#"
@@ -37,6 +38,7 @@ fn promises_hold_with_two_byzantine_replicas_and_a_restart_of_all_during_a_burst
 
 /// The negative control: one fault more than the protocol tolerates must be detected.
 #[test]
+#[ignore = "takes over 10 s"]
 fn checker_assembles_a_wrong_lease_from_three_byzantine_replicas_and_two_lagging_replicas() {
     let _guard = CLUSTER_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let faults = r#"

@@ -41,6 +41,7 @@ fn create_rotations(site_id: SiteId, versions: &[u64]) -> Command {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn key_rotations_exhaust_only_their_own_site_across_restarts_until_a_reset() -> Result<()> {
     let mut simulation = Simulation::start(Setup {
         seed: 1,

@@ -14,6 +14,7 @@ use super::{TestAgent, join_robot, query_gateway};
 use crate::harness::TestCluster;
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn only_approved_holders_of_a_usable_token_are_enrolled() {
     let cluster = TestCluster::start();
     check_approval_after_gateway_restart(&cluster);

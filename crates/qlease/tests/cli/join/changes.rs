@@ -18,6 +18,7 @@ use super::TestAgent;
 use crate::harness::{PROGRAM, TestCluster};
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn agent_follows_routine_changes_without_a_restart() {
     let spec = ClusterSpec::new(PROGRAM, vec!["north".into(), "south".into()]);
     let cluster = TestCluster::start_with_spec(spec);
@@ -64,6 +65,7 @@ fn agent_follows_routine_changes_without_a_restart() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn wrong_addresses_are_refused_and_can_be_corrected() {
     let cluster = TestCluster::start();
     let [first, second] = cluster.nodes.get_gateway_addresses(0)[..]

@@ -15,6 +15,7 @@ use super::{TestAgent, join_robot};
 use crate::harness::TestCluster;
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn lift_admits_only_the_key_holder_across_epochs_and_a_clone_is_reported() {
     let cluster = TestCluster::start();
     let mut lift = TestAgent::enrol(&cluster, "lift-1", "");

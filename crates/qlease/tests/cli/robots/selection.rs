@@ -7,6 +7,7 @@ use crate::harness::TestCluster;
 
 /// Each step starts and ends with four active robots, except the last two.
 #[test]
+#[ignore = "takes over 10 s"]
 fn a_change_succeeds_only_if_it_applies_to_the_robots_that_the_operator_meant() {
     let cluster = TestCluster::start();
     cluster.import_robots();

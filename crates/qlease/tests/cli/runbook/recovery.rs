@@ -11,7 +11,7 @@ use crate::environment::{TestAgent, assert_contains, write_setting};
 use crate::harness::{PROGRAM, TestCluster};
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn revocation_during_an_outage_applies_afterwards() {
     let mut incident = Incident::start("No quorum");
     incident.cluster.import_robots();
@@ -62,7 +62,7 @@ fn revocation_during_an_outage_applies_afterwards() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn stolen_operator_key_is_removed_and_its_decisions_are_undone() {
     let mut incident = Incident::start("An operator key is compromised");
     incident.cluster.create_operator_files("eva");
@@ -93,7 +93,7 @@ fn stolen_operator_key_is_removed_and_its_decisions_are_undone() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn restored_cluster_serves_only_confirmed_robots() {
     let mut incident = Incident::start("Restore a backup");
     let [robot, revoked] =

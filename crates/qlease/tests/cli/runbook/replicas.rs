@@ -23,7 +23,7 @@ const REPLICA_UNIT: &str = include_str!("../../../../../deploy/systemd/qlease-re
 const FAULTY: [Node; 1] = [Node::Replica(3)];
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn failed_replica_rejoins_after_each_remedy() {
     let mut incident = Incident::start("A replica is down");
     incident.set_placeholder("trust-bundle.toml", "replica-3/node-trust-bundle.toml");
@@ -111,7 +111,7 @@ fn failed_replica_rejoins_after_each_remedy() {
 }
 
 #[test]
-#[ignore = "run by .ci/steps/52-runbook"]
+#[ignore = "needs the namespaces of .ci/run"]
 fn cloned_replica_is_reported_and_replaced() {
     let mut incident = Incident::start("A replica is compromised");
     incident.cluster.import_robots();

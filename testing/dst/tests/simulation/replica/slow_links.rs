@@ -106,6 +106,7 @@ fn assert_efficient(cluster: &ReplicaCluster, size: usize, seconds: f64) {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn snapshot_and_audit_log_fill_the_link_once_and_leave_its_queue_short() {
     let mut cluster = create_cluster_with_history();
     let size = measure_tables(&cluster, 0, &SNAPSHOT_TABLES);
@@ -178,6 +179,7 @@ fn sync_blocks(
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn block_sync_fills_the_link_once_and_leaves_its_queue_short() {
     for link in LINKS {
         let mut cluster = ReplicaCluster::start();
@@ -229,6 +231,7 @@ fn trickle_segments(
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn two_sources_that_send_four_bytes_a_second_do_not_slow_catch_up() {
     let mut cluster = create_cluster_with_history();
     let size = measure_tables(&cluster, 3, &SNAPSHOT_TABLES);
@@ -320,6 +323,7 @@ fn revoke_during_import(cluster: &mut ReplicaCluster, is_uploaded: bool) -> (Dur
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn r8_import_that_the_fifth_replica_receives_slowly_delays_no_revocation() {
     for (rate, is_uploaded, byte_ratio_max) in [(20, true, 0.2), (20, false, 1.3), (5, false, 1.5)]
     {
@@ -333,6 +337,7 @@ fn r8_import_that_the_fifth_replica_receives_slowly_delays_no_revocation() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn r8_replicas_that_announce_an_import_and_do_not_vote_block_no_revocation() {
     let mut cluster = ReplicaCluster::start();
     cluster.filter = Box::new(|sender, _, message| {
