@@ -4,7 +4,7 @@ import json
 from collections.abc import Callable
 
 import pytest
-from qlease_vda5050.bridge import build_pause_message
+from qlease_vda5050.bridge import build_pause_message, decode_state
 from qlease_vda5050.pause import PauseTracker
 from qlease_vda5050.registry import Vehicle
 
@@ -107,3 +107,34 @@ def test_retransmissions_try_each_form(version: str, expected_forms: list[list[s
             [action] = json.loads(message)["actions"]
             forms.append([field for field, value in action.items() if value == "startPause"])
     assert forms == expected_forms
+
+
+def test_vehicle_that_falls_silent_loses_its_confirmation(caplog: pytest.LogCaptureFixture) -> None:
+    simulation = Simulation()
+    assert len(simulation.run_hour(lambda _: {"paused": True})) == 1
+    assert len(simulation.run_hour(lambda _: None)) == 5
+    assert caplog.text.count("is not paused") == 1
+
+
+@pytest.mark.parametrize(
+    "payload",
+    [
+        '{"paused":true,"text":"prüfen"}'.encode("latin-1"),
+        '{"paused":true,"text":"prüfen"}'.encode("utf-16"),
+        '{"paused":true}'.encode("utf-8-sig"),
+        b'{"paused":true,"text":"a\tb\r\n"}\r\n',
+        b'{"paused":true,"speed":NaN}\0\0rest of a buffer',
+    ],
+)
+def test_state_is_decoded_despite_its_encoding(payload: bytes) -> None:
+    state = decode_state(payload)
+    assert isinstance(state, dict) and state["paused"] is True
+
+
+@pytest.mark.parametrize(
+    "payload",
+    [b'{"paused":tr', b"[]", b'{"paused":"true"}', b"\x1f\x8b\x08", b"[" * 100_000, b"\0"],
+    ids=range(6),
+)
+def test_other_payload_gives_an_error(payload: bytes) -> None:
+    assert isinstance(decode_state(payload), str)

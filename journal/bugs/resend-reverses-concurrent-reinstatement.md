@@ -1,6 +1,6 @@
 # A resend reverses a concurrent reinstatement without asking
 
-- **Status:** open for the question, fixed for the note
+- **Status:** fixed
 - **Found by:** a model, by reading during a related fix.
 - **Promise:** `decision resend` asks first if a robot has gained trust since the change was signed (`docs/cli.md`).
 - **Symptom:** a reinstatement commits between the resend's check and its revocation. The robot ends revoked, and the command exited
@@ -14,5 +14,5 @@
 - **Unknown order:** without a preview or a recent log position, a reinstatement before the signature and a later one from a slower
   clock give the same log and the same saved files. Asking in both cases was tried, and
   [held back a revocation of 500 robots](earlier-admission-holds-saved-revocation.md). So the revocation is sent, with the note.
-- **Test:** in `crates/operator/client/tests/client/saved.rs`, `a_resend_names_a_concurrent_reinstatement_that_it_reverses`, and
-  `a_resend_asks_before_it_reverses_a_concurrent_reinstatement`, expected to fail.
+- **Final fix:** the argument above missed that the condition can be [a separate decision](../guarded-resend.md) of the same author.
+- **Test:** `a_resend_asks_before_it_reverses_a_concurrent_reinstatement` in `crates/operator/client/tests/client/saved.rs`.

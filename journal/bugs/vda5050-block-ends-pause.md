@@ -14,4 +14,5 @@
 - **Fix:** `robot explain` gives the former site and labels of every ID without a site, and the bridge treats a blocked ID like a released one.
   A moved robot belongs to its new site's bridge, which is unchanged.
 - **Cost:** The bridge lists all revoked robots once a minute, and when the retired or released IDs change.
-- **Test:** `testing/regressions/clients/vda5050-block-ends-pause.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

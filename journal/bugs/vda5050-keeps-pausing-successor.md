@@ -11,4 +11,5 @@
 - **Fix:** The bridge compares the site's active robots with its paused vehicles, and rechecks a match at once. Comparing only two
   successive lists failed, because the retirement and the enrolment can both fall between them.
 - **Cost:** With over four retirements, one list of the site's robots every 3 s instead of every 60 s.
-- **Test:** `testing/regressions/clients/vda5050-keeps-pausing-successor.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

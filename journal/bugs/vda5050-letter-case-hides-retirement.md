@@ -5,4 +5,5 @@
 - **Cause:** The label filter of `robot list` ignores case, and the bridge took its result for a new enrolment.
 - **Fix:** The bridge compares the listed labels exactly.
 - **Cost:** Nothing measurable: the same command.
-- **Test:** `testing/regressions/clients/vda5050-letter-case-hides-retirement.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -12,5 +12,5 @@
 - **Cost:** with a truncated history, the former site also pauses a robot that was revoked or retired only after its move. An active
   robot of any site with the same labels ends such a pause. A start reads the whole history of another site's revoked vehicle if it is
   truncated, which it did before only for more than four robots.
-- **Test:** `testing/regressions/clients/vda5050-long-history-ends-moved-pause.py`, and
-  `test_start_reads_former_sites_for_truncated_history` in `integrations/tests/test_vda5050_retired.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

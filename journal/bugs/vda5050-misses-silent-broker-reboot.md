@@ -10,4 +10,4 @@
   confirmed, the bridge sends nothing else, so it stays on the dead connection without subscriptions.
 - **Fix:** The keepalive is 4 s.
 - **Cost:** One ping every 4 s. A broker that is silent for 8 s causes a reconnection, and a new `startPause` for each vehicle.
-- **Test:** `testing/regressions/clients/vda5050-misses-silent-broker-reboot.py`.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -12,4 +12,5 @@
   robot's history, so the pause survives a restart of the bridge and a later retirement. It ends if an active robot of the site has the same labels.
 - **Cost:** a start also reads the sites of other sites' revoked vehicles. Both sites' bridges send `startPause`, and the one whose broker
   the vehicle does not use logs that it is unconfirmed.
-- **Test:** `testing/regressions/clients/vda5050-move-ends-pause.py`, and `test_start_explains_no_retirement_of_another_site`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

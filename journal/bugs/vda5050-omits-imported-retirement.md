@@ -9,4 +9,5 @@
   is meant for blocked IDs, but also matches a retired one.
 - **Fix:** It skips only an ID that was never enrolled or retired.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/vda5050-omits-imported-retirement.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

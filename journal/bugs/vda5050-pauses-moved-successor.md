@@ -12,5 +12,5 @@
 - **Cost:** one `robot explain` for each such robot at each recheck. If the move is no longer in the history, the
   vehicle is paused.
 - **Runs:** 2 of 2, 0 of 1 with `--control`, and 0 of 1 with the bridge of 0.3.0.
-- **Script:** `testing/regressions/clients/vda5050-pauses-moved-successor.py`.
-- Status: fixed
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

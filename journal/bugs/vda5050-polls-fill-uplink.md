@@ -33,5 +33,5 @@
 
 - **Cost:** The bridge reads every new log entry. Its first read waits for the child, and a silent child delays a pause, each by up to 3 s.
   A revocation in its site, a retirement in any site and a restart of the child still start commands, whose handshakes come in a burst.
-- **Test:** `testing/regressions/gateway/vda5050-polls-fill-uplink.py` counts the bridge's bytes. `integrations/tests/test_vda5050_watch.py`
-  stops and kills the child, and changes the cluster.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -25,7 +25,6 @@
   silence started more commands: 3.9 MB, and delays of 7 and 13 s.
 - **Cost:** the bridge still reads each log entry once. A retirement's pause waits for that read, for up to 30 s if the replica that supplies
   the log trickles it, and once for 3 s if that replica hangs. A revocation's does not.
-- **Test:** `testing/regressions/gateway/vda5050-reads-other-sites-changes.py` counts the bridge's bytes, now without about 0.25 MB of
-  its start, which raced with the first change. `test_vda5050_watch.py` and
-  `test_vda5050_retired.py` in `integrations/tests` cover the bulk reports.
 - **Follow-up:** [a site with many revoked robots](vda5050-relists-revoked-robots.md) needed a further fix.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -11,5 +11,5 @@
   gives the log 8 s before it lists them. After a label change and a revocation of 1,000 robots at 0.5 Mbit/s, the delay was 1.2 s, with
   0.22 MB. Before, the revocation alone gave 8.9 to 11.6 s, with 0.9 to 1.2 MB, in three runs.
 - **Cost:** A pause still waits for the bulk entry itself. In such a site on a slow link, a replica that trickles the log adds up to 8 s.
-- **Test:** `testing/regressions/gateway/vda5050-relists-revoked-robots.py`, and
-  `test_bulk_revocation_needs_a_list_only_if_it_can_affect_the_site` in `integrations/tests/test_vda5050_watch.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -10,4 +10,5 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (one label change).
 - **Fix:** It then asks `robot former-sites --robot`, which reads the whole history.
 - **Cost:** The check of such a retirement waits for that read, and is repeated if it fails. A revocation's pause does not wait.
-- **Test:** `testing/regressions/clients/vda5050-restart-pauses-moved-successor.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -8,5 +8,5 @@
   released IDs, for which `robot explain` now gives the former site and labels.
 - **Cost:** One more `robot list` a second. Where sites share a broker, a vehicle that is retired in one and enrolled in
   another stays paused: move such a robot instead.
-- **Test:** `testing/regressions/clients/vda5050-retired-vehicle-never-paused.py`, and the test of a released robot in
-  `integrations/tests/test_vda5050_retired.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

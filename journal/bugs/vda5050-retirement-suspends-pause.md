@@ -8,4 +8,5 @@
 - **Fix:** A retirement that is listed within 10 s of the end of a revocation inherits its vehicle until its first check.
   The two lists are polled separately, so a gap of one poll can remain.
 - **Cost:** A vehicle that an active robot has taken over stays paused until that check.
-- **Test:** `testing/regressions/clients/vda5050-retirement-suspends-pause.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -8,5 +8,5 @@
   A poll returns what is finished, and a failed check is repeated alone. After a start, all retirements are equally new, so
   one from the bridge's downtime can wait for the others, at about 50 a second.
 - **Cost:** The bridge lists its site's robots once a minute, and runs up to four commands at once.
-- **Test:** `testing/regressions/clients/vda5050-retirement-waits-for-other-retirements.py`, and the first two tests in
-  `integrations/tests/test_vda5050_retired.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -10,5 +10,5 @@
   fails. Behind 3,000 retirements of another site, a vehicle was found 1.0 and 1.6 s after the start, instead of over 60 s.
 - **Cost:** A start reads the lists of retired and revoked robots, which cover all sites, twice. The site's own retirements
   still take about 20 ms each, but the newest, which no earlier bridge has paused, come first.
-- **Test:** `test_own_robot_is_checked_first_after_a_start`, and with a real cluster `test_start_explains_no_retirement_of_another_site`, in
-  `integrations/tests/test_vda5050_retired.py`.
+- **Since then:** the bridge reads [one list from the state](../robot-facts.md), which replaced this code.
+- **Test:** `testing/system/test_vda5050.py`.

@@ -45,6 +45,23 @@ def build_pause_message(
     )
 
 
+def decode_state(payload: bytes | bytearray) -> dict[str, object] | str:
+    """Return the state in `payload`, or why there is none.
+
+    Controllers write their code page or control characters into texts, and pad their buffers.
+    """
+    text = payload.decode(json.detect_encoding(payload), errors="replace")
+    try:
+        state = json.loads(text.partition("\0")[0], strict=False)
+    except (ValueError, RecursionError) as error:
+        return f"invalid JSON: {error}"
+    if not isinstance(state, dict):
+        return "not a JSON object"
+    if not isinstance(state.get("paused"), bool | None):
+        return "`paused` is not a Boolean"
+    return state
+
+
 class PauseBridge:
     """Tracks which vehicles have confirmed a pause. Its methods are thread-safe."""
 
@@ -53,21 +70,14 @@ class PauseBridge:
         self._version = version
         self._topic_prefix = topic_prefix
         self._lock = threading.Lock()
-        # Orders the subscription changes of the pollers. No MQTT callback takes it.
-        self._update_lock = threading.Lock()
         self._trackers_by_topic: dict[str, PauseTracker] = {}
-        self._vehicles_by_status: dict[str, set[Vehicle]] = {}
         self._header_ids: Counter[Vehicle] = Counter()
         client.on_connect = self._handle_connect
+        client.on_subscribe = self._handle_subscription
         client.on_message = self._handle_state
 
-    def set_vehicles(self, status: str, status_vehicles: set[Vehicle]) -> None:
-        """Replace the vehicles that are paused because their robots have `status`."""
-        with self._update_lock:
-            self._vehicles_by_status[status] = status_vehicles
-            self._replace_vehicles(set().union(*self._vehicles_by_status.values()))
-
-    def _replace_vehicles(self, vehicles: set[Vehicle]) -> None:
+    def set_vehicles(self, vehicles: set[Vehicle]) -> None:
+        """Replace the vehicles to pause. Only one thread may call this."""
         current = {self._format_topic(vehicle, "state"): vehicle for vehicle in vehicles}
         with self._lock:
             previous = self._trackers_by_topic
@@ -112,16 +122,28 @@ class PauseBridge:
         for topic in topics:
             client.subscribe(topic)
 
+    def _handle_subscription(
+        self,
+        _client: Client,
+        _userdata: object,
+        _message_id: int,
+        reasons: list[ReasonCode],
+        _properties: object,
+    ) -> None:
+        if any(reason.is_failure for reason in reasons):
+            logger.error("the broker refuses the subscription to a vehicle's state: %s", reasons[0])
+
     def _handle_state(self, _client: Client, _userdata: object, message: MQTTMessage) -> None:
-        try:
-            state = json.loads(message.payload)
-        except (ValueError, RecursionError):
-            state = None
+        # A retained state can be arbitrarily old, and an empty message only clears it.
+        if message.retain or not message.payload:
+            return
+        state = decode_state(message.payload)
         with self._lock:
-            tracker = self._trackers_by_topic.get(message.topic)
-            # A retained state can be arbitrarily old.
-            if tracker is not None and isinstance(state, dict) and not message.retain:
-                tracker.handle_state(state)
+            if tracker := self._trackers_by_topic.get(message.topic):
+                if isinstance(state, str):
+                    tracker.handle_undecodable_state(state)
+                else:
+                    tracker.handle_state(state)
 
     def _format_topic(self, vehicle: Vehicle, name: str) -> str:
         return f"{self._topic_prefix}/{vehicle.manufacturer}/{vehicle.serial_number}/{name}"

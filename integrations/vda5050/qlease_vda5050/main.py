@@ -1,7 +1,8 @@
 """Pause the revoked and retired robots of one site through VDA 5050.
 
 QLEASE_CONFIG names an operator configuration; the viewer role is sufficient. MQTT_USERNAME and
-MQTT_PASSWORD hold the broker credentials, if it needs any.
+MQTT_PASSWORD hold the broker credentials, if it needs any, and MQTT_KEY_PASSWORD that of
+an encrypted --key-file.
 """
 
 import argparse
@@ -20,45 +21,29 @@ from paho.mqtt.enums import CallbackAPIVersion
 
 from qlease_vda5050.bridge import PauseBridge
 from qlease_vda5050.logs import configure_logging
-from qlease_vda5050.registry import RegistryError, Vehicle
-from qlease_vda5050.retired import RetiredRobots
-from qlease_vda5050.revoked import RevokedRobots
-from qlease_vda5050.watch import RegistryWatcher
+from qlease_vda5050.registry import follow_registry
 
 logger = logging.getLogger(__name__)
 
 TOPIC_PREFIXES = {"2": "uagv/v2", "3": "vda5050/v3"}
-REGISTRY_POLL_INTERVAL_S = 1
-CHANGE_POLL_INTERVAL_S = 0.05
 
 PAUSE_POLL_INTERVAL_S = 0.1
 RECONNECT_DELAY_MAX_S = 2
 # Paho closes a connection after at most twice this time without an answer.
 KEEPALIVE_S = 4
+# Without a session, the bridge logs an error at this interval.
+SESSION_ERROR_INTERVAL_S = 10
 
 MQTT_PORT = 1883
 MQTT_TLS_PORT = 8883
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
-
-VehicleSource = RevokedRobots | RetiredRobots
 
 
 def main() -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     configure_logging()
     arguments = parse_arguments()
-    client = Client(CallbackAPIVersion.VERSION2)
-    client.username_pw_set(os.environ.get("MQTT_USERNAME"), os.environ.get("MQTT_PASSWORD"))
-    client.reconnect_delay_set(max_delay=RECONNECT_DELAY_MAX_S)
-    # Paho passes no cause, but calls this while it handles the exception.
-    client.on_connect_fail = lambda *_: logger.warning(
-        "cannot connect to the broker: %s", sys.exc_info()[1]
-    )
-    if arguments.ca_file is not None:
-        try:
-            client.tls_set(arguments.ca_file)
-        except OSError as error:
-            sys.exit(f"error: --ca-file {arguments.ca_file!r}: {error}")
+    client = create_client(arguments)
     bridge = PauseBridge(
         client,
         arguments.vda_version,
@@ -69,48 +54,46 @@ def main() -> None:
     threading.excepthook = failures.append
     client.connect_async(arguments.broker_host, arguments.broker_port, KEEPALIVE_S)
     client.loop_start()
-    retired = RetiredRobots(arguments.qlease, arguments.site)
-    sources: dict[str, VehicleSource] = {
-        "revoked": RevokedRobots(
-            arguments.qlease, arguments.site, retired.get_site_list, retired.record_revoked
-        ),
-        "retired, or moved while revoked": retired,
-    }
-    watcher = RegistryWatcher(arguments.qlease, arguments.site, list(sources))
-    threading.Thread(target=watcher.run_forever, daemon=True).start()
-    # A poll can take seconds, which must delay neither the retries nor the other poll.
-    for source in sources.items():
-        threading.Thread(target=poll_registry, args=(bridge, watcher, *source), daemon=True).start()
+    registry_arguments = (arguments.qlease, arguments.site, bridge.set_vehicles)
+    threading.Thread(target=follow_registry, args=registry_arguments, daemon=True).start()
+    error_time = time.monotonic() + SESSION_ERROR_INTERVAL_S
     with contextlib.suppress(KeyboardInterrupt):
         while not failures:
             bridge.send_pauses()
+            if client.is_connected() or time.monotonic() >= error_time:
+                error_time = time.monotonic() + SESSION_ERROR_INTERVAL_S
+                if not client.is_connected():
+                    logger.error("the broker accepts no session, so no vehicle can be paused")
             time.sleep(PAUSE_POLL_INTERVAL_S)
         raise RuntimeError("a thread of the bridge stopped") from failures[0].exc_value
 
 
-def poll_registry(
-    bridge: PauseBridge, watcher: RegistryWatcher, status: str, source: VehicleSource
-) -> None:
-    """Pass vehicles to `bridge`. A failed read changes nothing, so an outage pauses no robot."""
-    previous: dict[str, Vehicle | None] = {}
-    has_failed = False
-    while True:
-        if not (source.apply_changes(watcher.take_changes(status)) or has_failed):
-            time.sleep(CHANGE_POLL_INTERVAL_S)
-            continue
+def create_client(arguments: argparse.Namespace) -> Client:
+    client = Client(CallbackAPIVersion.VERSION2)
+    client.username_pw_set(os.getenv("MQTT_USERNAME") or None, os.getenv("MQTT_PASSWORD") or None)
+    client.reconnect_delay_set(max_delay=RECONNECT_DELAY_MAX_S)
+    # Paho passes no cause, but calls this while it handles the exception.
+    client.on_connect_fail = lambda *_: logger.warning(
+        "cannot connect to the broker: %s", sys.exc_info()[1]
+    )
+    client.on_disconnect = lambda _client, _userdata, _flags, reason, _properties: logger.warning(
+        "the connection to the broker has ended: %s", reason
+    )
+    # With TLS 1.3, the refusal of a client certificate follows the handshake. Only Paho sees it.
+    paho_logger = logging.getLogger("paho")
+    paho_logger.setLevel(logging.WARNING)
+    client.enable_logger(paho_logger)
+    if arguments.ca_file is not None:
         try:
-            robots = source.fetch_vehicles()
-        except RegistryError as error:
-            has_failed = True
-            logger.warning("cannot read revocations: %s", error)
-        else:
-            for robot_id, vehicle in robots.items() - previous.items():
-                logger.warning(
-                    "robot %s is %s: %s", robot_id, status, vehicle or "no valid vda5050 labels"
-                )
-            bridge.set_vehicles(status, {vehicle for vehicle in robots.values() if vehicle})
-            previous, has_failed = robots, False
-        time.sleep(REGISTRY_POLL_INTERVAL_S)
+            client.tls_set(
+                arguments.ca_file,
+                arguments.certificate_file,
+                arguments.key_file,
+                keyfile_password=os.getenv("MQTT_KEY_PASSWORD", ""),
+            )
+        except OSError as error:
+            sys.exit(f"error: cannot load --ca-file, --certificate-file or --key-file: {error}")
+    return client
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -122,6 +105,8 @@ def parse_arguments() -> argparse.Namespace:
         "--broker-port", type=int, help=f"default: {MQTT_PORT}, or {MQTT_TLS_PORT} with --ca-file"
     )
     parser.add_argument("--ca-file", help="use TLS, and trust the certificates in this file")
+    parser.add_argument("--certificate-file", help="present this client certificate (PEM)")
+    parser.add_argument("--key-file", help="its private key, unless --certificate-file holds it")
     parser.add_argument(
         "--allow-plaintext-password",
         action="store_true",
@@ -135,6 +120,10 @@ def parse_arguments() -> argparse.Namespace:
     if not re.fullmatch(r"[23]\.[0-9]+\.[0-9]+", arguments.vda_version):
         parser.error(f"--vda-version is {arguments.vda_version!r}, expected 2.x.y or 3.x.y")
     has_tls = arguments.ca_file is not None
+    if arguments.certificate_file is not None and not has_tls:
+        parser.error("--certificate-file requires --ca-file")
+    if arguments.key_file is not None and arguments.certificate_file is None:
+        parser.error("--key-file requires --certificate-file")
     if arguments.broker_port is None:
         arguments.broker_port = MQTT_TLS_PORT if has_tls else MQTT_PORT
     if os.environ.get("MQTT_PASSWORD") and not (

@@ -25,6 +25,9 @@ ACTION_COUNT_MAX = 3
 # A vehicle that has not confirmed its pause after this time is reported, whatever the cause.
 CONFIRMATION_TIMEOUT_S = 10
 
+# VDA 5050 requires a state at least every 30 s. After twice that, a confirmation is out of date.
+STATE_TIMEOUT_S = 60
+
 logger = logging.getLogger(__name__)
 
 
@@ -58,6 +61,9 @@ class PauseTracker:
         self.retransmission_count = 0
         self._unconfirmed_since = math.inf
         self._logged_failure: str | None = None
+        self._decoding_error: str | None = None
+        self._has_new_state = False
+        self._state_time = math.inf
         self.reset_action()
 
     def reset_action(self) -> None:
@@ -69,6 +75,11 @@ class PauseTracker:
 
     def poll_action_id(self, now: float) -> str | None:
         """Return the actionId to send at `now`, if one is due, and log an unconfirmed pause."""
+        if self._has_new_state:
+            self._has_new_state, self._state_time = False, now
+        if self._is_paused and now >= self._state_time + STATE_TIMEOUT_S:
+            logger.warning("%s has sent no state for %d s", self.vehicle, STATE_TIMEOUT_S)
+            self.reset_action()
         self._unconfirmed_since = math.inf if self._is_paused else min(self._unconfirmed_since, now)
         self._log_failure(now)
         action = self._action
@@ -86,7 +97,16 @@ class PauseTracker:
         action.unanswered_count += 1
         return action.action_id
 
+    def handle_undecodable_state(self, error: str) -> None:
+        """End the confirmation, because the state may say that the vehicle has resumed."""
+        if self._decoding_error is None:
+            logger.warning("cannot decode a state of %s: %s", self.vehicle, error)
+        self._decoding_error = error
+        if self._is_paused:
+            self.reset_action()
+
     def handle_state(self, state: dict[str, object]) -> None:
+        self._decoding_error, self._has_new_state = None, True
         action = self._action
         # A final status still holds after the fleet manager has cleared it from the state.
         if action.status not in ("FINISHED", "FAILED"):
@@ -127,6 +147,8 @@ class PauseTracker:
             return f"it ignored {IGNORED_COUNT_MAX} startPause messages"
         if now < self._unconfirmed_since + CONFIRMATION_TIMEOUT_S:
             return None
+        if self._decoding_error is not None:
+            return "its states cannot be decoded, so none confirms startPause"
         if status is not None:
             return f"startPause has not finished after {CONFIRMATION_TIMEOUT_S} s"
         return (

@@ -1,20 +1,23 @@
-"""Reads revocations through the qlease command, which accepts only verified replies of replicas."""
+"""Gets the vehicles to pause from `qlease robot watch`, which verifies the replicas' replies."""
 
 import json
+import logging
+import select
 import subprocess
-from collections.abc import Generator
+import time
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
 
 MANUFACTURER_LABEL = "vda5050.manufacturer"
 SERIAL_NUMBER_LABEL = "vda5050.serial_number"
 
-# Above the command's own timeout, so that its error message is normally available.
-COMMAND_TIMEOUT_S = 60
+RESTART_DELAY_S = 1
 
+# The command prints a line every second.
+HEARTBEAT_TIMEOUT_S = 5
 
-class RegistryError(Exception):
-    """The revocations could not be read."""
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -23,14 +26,6 @@ class Vehicle:
 
     manufacturer: str
     serial_number: str
-
-
-@dataclass(frozen=True)
-class SiteList:
-    """The IDs of a site's robots, from a command that started at the monotonic `start_time`."""
-
-    start_time: float
-    robot_ids: frozenset[str]
 
 
 def parse_vehicle(labels: dict[str, str]) -> Vehicle | None:
@@ -44,54 +39,63 @@ def parse_vehicle(labels: dict[str, str]) -> Vehicle | None:
     )
 
 
-def fetch_revoked_robots(program: str, site: str) -> dict[str, Vehicle | None]:
-    """Return the vehicle of each revoked robot of `site`, by robot ID."""
-    robots = list_robots(program, f"--site={site}", "--status=revoked")
-    return {robot["id"]: parse_vehicle(robot["labels"]) for robot in robots}
+def follow_registry(program: str, site: str, set_vehicles: Callable[[set[Vehicle]], None]) -> None:
+    """Call `set_vehicles` for each new list. An outage changes nothing, so it pauses no robot."""
+    command = [program, "robot", "watch", f"--site={site}", "--log-format=text"]
+    command += [f"--label-key={key}" for key in (MANUFACTURER_LABEL, SERIAL_NUMBER_LABEL)]
+    vehicles: set[Vehicle] = set()
+    messages: set[str] = set()
+    while True:
+        # These stay paused until the new command has read the whole list.
+        earlier_vehicles = vehicles
+        try:
+            for listing in read_lists(command):
+                vehicles = set() if listing["is_complete"] else earlier_vehicles.copy()
+                previous_messages, messages = messages, set()
+                for robot in listing["robots"]:
+                    vehicle = parse_vehicle(robot["labels"] or {})
+                    if vehicle and not robot["successor_id"]:
+                        vehicles.add(vehicle)
+                    messages.add(describe_robot(robot, vehicle))
+                set_vehicles(vehicles)
+                for message in sorted(messages - previous_messages):
+                    logger.warning("%s", message)
+        except OSError as error:
+            logger.warning("cannot read revocations: %s", error)
+        time.sleep(RESTART_DELAY_S)
 
 
-def list_robots(program: str, *filters: str) -> list[dict[str, Any]]:
-    return list(json.loads(run_robot_command(program, "list", *filters)))
+def describe_robot(robot: dict[str, Any], vehicle: Vehicle | None) -> str:
+    if successor_id := robot["successor_id"]:
+        return (
+            f"retired robot {robot['id']} is not paused: "
+            f"the active robot {successor_id} has its labels"
+        )
+    status = "retired, or moved while revoked" if robot["has_left"] else "revoked"
+    return f"robot {robot['id']} is {status}: {vehicle or 'no valid vda5050 labels'}"
 
 
-def fetch_former_sites(program: str, robot_id: str) -> list[str]:
-    """Return the sites of `robot_id` since its last enrolment, however long its history is."""
-    _, _, sites = json.loads(run_robot_command(program, "former-sites", f"--robot={robot_id}"))
-    return list(sites)
-
-
-def stream_former_sites(
-    program: str, include_revoked: bool
-) -> Generator[tuple[str, int, list[str]], None, None]:
-    """Yield the ID, version and sites of each retired or released robot, newest first."""
-    command = [
-        program,
-        "robot",
-        "former-sites",
-        *(["--include-revoked"] if include_revoked else []),
-    ]
-    try:
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as child:
-            assert child.stdout is not None
-            try:
-                for line in child.stdout:
-                    robot_id, version, site = json.loads(line)
-                    yield robot_id, version, site
-                if child.wait() != 0:
-                    raise RegistryError(f"qlease robot former-sites exited with {child.returncode}")
-            finally:
-                child.kill()
-    except (OSError, ValueError) as error:
-        raise RegistryError(str(error)) from error
-
-
-def run_robot_command(program: str, subcommand: str, *arguments: str) -> str:
-    """Return the JSON output of a subcommand of `qlease robot`."""
-    command = [program, "robot", subcommand, "--output=json", *arguments]
-    try:
-        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
-    except (OSError, subprocess.TimeoutExpired) as error:
-        raise RegistryError(str(error)) from error
-    if result.returncode != 0:
-        raise RegistryError(result.stderr.strip())
-    return result.stdout
+def read_lists(command: list[str]) -> Iterator[dict[str, Any]]:
+    """Yield each list that `command` prints, and raise OSError once it ends or is silent."""
+    # The command exits at its next line once this process no longer holds the pipes.
+    with subprocess.Popen(command, 0, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert process.stdout is not None and process.stderr is not None
+        partial_lines = {process.stdout: b"", process.stderr: b""}
+        try:
+            while partial_lines:
+                pipes = select.select(list(partial_lines), [], [], HEARTBEAT_TIMEOUT_S)[0]
+                if not pipes:
+                    raise OSError(f"qlease robot watch is silent for {HEARTBEAT_TIMEOUT_S} s")
+                for pipe in pipes:
+                    data = pipe.read(1 << 20)
+                    *lines, partial_lines[pipe] = (partial_lines[pipe] + data).split(b"\n")
+                    if not data:
+                        del partial_lines[pipe]
+                    for line in filter(None, lines):
+                        if pipe is process.stdout:
+                            yield json.loads(line)
+                        else:
+                            logger.warning("qlease: %s", line.decode(errors="replace"))
+        finally:
+            process.kill()
+    raise OSError("qlease robot watch has ended")

@@ -1,10 +1,23 @@
 //! Takes a planned change from its signatures to its final result, in any number of attempts.
 //!
-//! Any time can pass before a repeated attempt. So it sends a removal only if no trust was added since
-//! the signature, and reports an entry as applied only if that entry is still in force.
+//! A first attempt sends its decisions as they are (R5). Any time can pass before a later one, which:
+//!
+//! 1. compares the sequence at which each robot last gained trust with the plan's [`Baseline`];
+//! 2. commits a guard, by which the replicas leave out the robots that have gained trust, and those
+//!    that do so before the decision commits;
+//! 3. sends the same decision again, which applies at most once;
+//! 4. puts the robots that were left out into a follow-up decision, which waits for a confirmation;
+//! 5. reports an entry as applied only if it is in force in the present state.
+//!
+//! So no resend reverses a later decision unasked, and none reports a success that the state
+//! contradicts. Follow-ups depend only on the saved decisions and their outcomes, so all processes
+//! derive the same ones, and the saved file never changes.
+//!
+//! [`Baseline`]: crate::Baseline
 
+mod added_trust;
+mod file;
 mod identity;
-mod later_changes;
 mod saved;
 mod state;
 
@@ -12,44 +25,37 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use qlease_core::Digest;
-use qlease_registry::{
-    Decision, EntryError, Outcome, Query, RobotAction, RobotChange, SignedDecision,
-};
+use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, SignedDecision};
 
-pub(crate) use self::identity::get_change_identity;
-pub(crate) use self::later_changes::{AppliedEntry, Baseline};
 pub use self::state::SignedChange;
-use self::state::{AttemptResult, DecisionAttempts, is_unknown_id};
-use crate::pending::{LogPosition, PendingStore};
-use crate::plan::REVOCATION_READ_TIMEOUT;
+use self::state::{AttemptResult, DecisionAttempts};
+use crate::pending::PendingStore;
 use crate::{
     ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, EntryResult,
     Progress, RobotOperation, Selector, format_time,
 };
 
-/// Why an attempt ended before it had sent every decision and checked every result.
-enum AttemptError {
-    NeedsConfirmation(String),
-    NoQuorum(ClientError),
-    OtherCluster(String),
-    /// The robots' present state cannot be read, and another attempt would not help.
-    Unverifiable(ClientError),
-}
-
 impl Client {
-    /// Signs `plan`, and writes each decision that only removes trust to the pending directory. A
-    /// storage error appears in the report and does not hold the decision back.
+    /// Signs `plan`, and saves its decisions that only remove trust in the pending directory. A
+    /// storage error appears in the report and does not hold them back.
     pub fn sign_change(&self, mut plan: ChangePlan, reason: &str) -> SignedChange {
         let changes = mem::take(&mut plan.changes);
         let decisions = self.sign_batches(&changes, plan.join_token, reason);
+        plan.robots = Vec::new();
         let mut change = SignedChange {
             states: vec![DecisionAttempts::default(); decisions.len()],
             decisions,
-            baseline: Baseline::from_robots(mem::take(&mut plan.robots)),
             plan,
             ..SignedChange::default()
         };
-        self.save_change(&mut change);
+        if let Some(store) = &self.pending_store {
+            let baseline = &mut change.plan.baseline;
+            if !baseline.is_current {
+                baseline.known_sequence =
+                    store.read_known_sequence(self.get_trust_bundle().cluster);
+            }
+            self.save_change(store, &mut change);
+        }
         change
     }
 
@@ -60,19 +66,41 @@ impl Client {
         change: &mut SignedChange,
         on_progress: impl Fn(&SignedDecision, Progress) + Sync,
     ) -> ChangeReport {
-        let result = self.run_attempt(change, &on_progress).await;
+        let first = change.decisions.first();
+        if let Some(message) = first.and_then(|signed| self.describe_cluster_mismatch(signed)) {
+            let mut report = change.create_report("");
+            (report.state, report.decisions[0].error) = (ChangeState::OtherCluster, Some(message));
+            return report;
+        }
+        let discard = self.wait_for_discard(change.file.clone(), change.compute_digests());
+        let result = tokio::select! {
+            biased;
+            result = self.run_attempt(change, &on_progress) => Some(result),
+            () = discard => None,
+        };
         change.is_repeated = true;
+        if result.is_none() {
+            for state in change.states.iter_mut().filter(|state| state.is_pending()) {
+                (state.result, state.is_discarded) = (AttemptResult::Unknown, true);
+            }
+        }
         let effective_at =
             qlease_clock::read_wall_time() + self.get_trust_bundle().timing.get_revocation_bound();
         let mut report = change.create_report(&format_time(effective_at));
-        let is_complete = result.is_ok();
-        if let Err(error) = result {
-            let (state, message) = error.into_outcome(report.state);
-            (report.state, report.effective_at) = (state, None);
-            report.decisions[0].error = Some(message);
+        let mut pending_states = change.states.iter().filter(|state| state.is_pending());
+        match &result {
+            None => (report.state, report.effective_at) = (ChangeState::Discarded, None),
+            Some(Err(error)) => report.set_attempt_error(error),
+            Some(Ok(()))
+                if report.state.is_pending() && pending_states.all(|state| state.is_held) =>
+            {
+                report.state = ChangeState::NeedsConfirmation;
+                report.decisions[0].error = Some(self.describe_held_change(change).await);
+            }
+            Some(Ok(())) => {}
         }
         if let Some(store) = &self.pending_store {
-            if is_complete {
+            if matches!(result, Some(Ok(()))) {
                 self.remove_superseded_changes(store, change);
             }
             self.update_pending_files(store, change, &mut report);
@@ -86,17 +114,13 @@ impl Client {
         change: &mut SignedChange,
         report: &mut ChangeReport,
     ) {
-        let entries = change.list_applied_entries();
-        if let Some(sequence) = entries
+        if let Some(sequence) = report
+            .decisions
             .iter()
-            .filter_map(AppliedEntry::get_baseline_sequence)
+            .filter_map(|decision| decision.sequence)
             .max()
         {
-            let position = LogPosition {
-                sequence,
-                observed_at: change.decisions[0].decision.created_at,
-            };
-            store.observe_position(self.get_trust_bundle().cluster, position);
+            store.record_sequence(self.get_trust_bundle().cluster, sequence);
         }
         if report.state == ChangeState::Acknowledged
             || report.state.is_final() && !change.keeps_failure
@@ -107,8 +131,8 @@ impl Client {
                 }
                 Err(error) => tracing::warn!(%error, "cannot delete a finished decision"),
             }
-        } else if !report.state.is_pending() {
-            store.release_files(change.states.iter().flat_map(|state| &state.pending_file));
+        } else if let Some(path) = &change.file {
+            store.set_own_file(path, report.state.is_pending());
         }
     }
 
@@ -116,135 +140,32 @@ impl Client {
         &self,
         change: &mut SignedChange,
         on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
-    ) -> Result<(), AttemptError> {
-        let first = change.decisions.first();
-        if let Some(message) = first.and_then(|signed| self.describe_cluster_mismatch(signed)) {
-            return Err(AttemptError::OtherCluster(message));
-        }
-        self.check_and_submit(change, on_progress).await?;
-        let is_acknowledged =
-            |state: &DecisionAttempts| matches!(state.result, AttemptResult::Acknowledged { .. });
-        if !change.plan.is_verified
-            && !change.states.is_empty()
-            && change.states.iter().all(is_acknowledged)
-        {
-            let original_count = change.decisions.len();
-            if let Err(error @ ClientError::NoQuorum(_)) = self.verify_revoked_ids(change).await
-                && change
-                    .list_entries()
-                    .any(|(_, result)| is_unknown_id(&result))
-            {
-                return Err(AttemptError::NoQuorum(error));
+    ) -> Result<(), ClientError> {
+        let mut first_index = 0;
+        while first_index < change.decisions.len() {
+            self.resolve_deleted_file(change).await;
+            match self.check_added_trust(change, first_index).await {
+                // Replicas that refuse the key for a read or a guard apply no new decision of it either.
+                Ok(()) | Err(ClientError::Rejected(_)) => {}
+                Err(error) => return Err(error),
             }
-            for correction in &change.decisions[original_count..] {
-                on_progress(correction, Progress::Signed);
+            self.submit_pending_decisions(change, first_index, on_progress)
+                .await;
+            self.resolve_deleted_file(change).await;
+            first_index = change.decisions.len();
+            self.repeat_withheld_entries(change);
+            self.correct_revoked_ids(change).await?;
+            for follow_up in &change.decisions[first_index..] {
+                on_progress(follow_up, Progress::Signed);
             }
-            self.check_and_submit(change, on_progress).await?;
         }
         let mut entries = change.list_applied_entries();
-        let result = if change.is_repeated {
-            self.list_undone_entries(&entries).await
+        if change.is_repeated {
+            change.undone_ids = self.list_undone_entries(&entries).await?;
+            change.reversed_entries = self.list_reversed_entries(change).await?;
         } else {
-            entries.retain(|entry| entry.may_have_missed_site(&change.baseline));
-            self.list_missed_zone_removals(&entries).await
-        };
-        change.undone_ids = match result {
-            Ok(undone_ids) => undone_ids,
-            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Err(error) => return Err(AttemptError::Unverifiable(error)),
-        };
-        self.update_reversed_entries(change).await
-    }
-
-    /// Finds the trust that the removals of a repeated `change` reversed, if they are still in force.
-    async fn update_reversed_entries(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
-        let Some(first) = change.decisions.first().filter(|_| change.is_repeated) else {
-            return Ok(());
-        };
-        let undone_ids =
-            BTreeSet::from_iter(change.undone_ids.iter().map(|undone| undone.id.as_str()));
-        let mut entries = change.list_applied_entries();
-        entries.retain(|entry| !undone_ids.contains(entry.get_robot_id().as_str()));
-        let result =
-            self.list_reversed_entries(&entries, first.decision.created_at, &change.baseline);
-        change.reversed_entries = match result.await {
-            Ok(descriptions) => descriptions,
-            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Err(error) => vec![format!("possibly one that cannot be read ({error})")],
-        };
-        Ok(())
-    }
-
-    /// Submits the pending decisions that are neither discarded nor outdated.
-    async fn check_and_submit(
-        &self,
-        change: &mut SignedChange,
-        on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
-    ) -> Result<(), AttemptError> {
-        self.resolve_deleted_files(change).await;
-        self.check_added_trust(change).await?;
-        self.submit_pending_decisions(change, on_progress).await;
-        self.resolve_deleted_files(change).await;
-        Ok(())
-    }
-
-    /// Fails if sending the uncommitted decisions of `change` would reverse a later decision.
-    ///
-    /// Without a quorum it uses the state of f + 1 replicas, which are enough to send a revocation.
-    async fn check_added_trust(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
-        if !change.is_repeated || change.is_confirmed || !change.has_pending_decision() {
-            return Ok(());
-        }
-        // Only the probe has the short timeout: a log entry can be a whole import.
-        let probe_client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
-        let result = match probe_client.run_query(Query::LogHead).await {
-            Err(error @ ClientError::NoQuorum(_)) => Err(AttemptError::NoQuorum(error)),
-            _ => self.compare_with_log(change).await,
-        };
-        match result {
-            Err(AttemptError::NoQuorum(_)) => {
-                self.with_stale_reads().compare_with_log(change).await
-            }
-            result => result,
-        }
-    }
-
-    async fn compare_with_log(&self, change: &mut SignedChange) -> Result<(), AttemptError> {
-        let created_at = change.decisions[0].decision.created_at;
-        let result = match &change.added_trust {
-            Some(added_trust) => Ok(Some(added_trust.clone())),
-            None => {
-                let entries = change.list_entries().map(|(entry, _)| entry);
-                let removals = entries
-                    .filter(|entry| entry.action.only_removes_trust())
-                    .map(|entry| (&entry.robot_id, &entry.action))
-                    .collect();
-                self.find_added_trust(removals, created_at, &change.baseline)
-                    .await
-            }
-        };
-        let cause = match result {
-            Ok(None) => return Ok(()),
-            // Replicas that refuse the key for a read apply no new decision of it either.
-            Err(ClientError::Rejected(_)) => return Ok(()),
-            Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-            Ok(Some(added_trust)) => change.added_trust.insert(added_trust).clone(),
-            Err(error) => format!("the changes since then are unknown: {error}"),
-        };
-        for (signed, state) in change.decisions.iter().zip(&change.states) {
-            if !state.is_pending() {
-                continue;
-            }
-            match self.find_decision(signed.compute_digest()).await {
-                Ok(Some(_)) => {}
-                Err(error @ ClientError::NoQuorum(_)) => return Err(AttemptError::NoQuorum(error)),
-                Ok(None) | Err(_) => {
-                    return Err(AttemptError::NeedsConfirmation(format!(
-                        "the change was signed at {}, and {cause}",
-                        format_time(created_at)
-                    )));
-                }
-            }
+            entries.retain(|entry| !entry.follows_baseline(&change.plan.baseline));
+            change.undone_ids = self.list_missed_zone_removals(&entries).await?;
         }
         Ok(())
     }
@@ -252,49 +173,90 @@ impl Client {
     async fn submit_pending_decisions(
         &self,
         change: &mut SignedChange,
+        first_index: usize,
         on_progress: &(impl Fn(&SignedDecision, Progress) + Sync),
     ) {
-        let (decisions, states): (Vec<_>, Vec<_>) = change
-            .decisions
-            .iter()
-            .zip(&mut change.states)
-            .filter(|(_, state)| state.is_pending())
-            .map(|(signed, state)| (signed.clone(), state))
-            .unzip();
+        let (decisions, states): (Vec<_>, Vec<_>) =
+            (change.decisions.iter().zip(&mut change.states))
+                .skip(first_index)
+                .filter(|(_, state)| state.is_pending() && !state.is_held)
+                .map(|(signed, state)| (signed.clone(), state))
+                .unzip();
+        let file = change.file.as_deref();
         let results = self
             .submit_saved_decisions(
                 &decisions,
-                |index| states[index].pending_file.as_deref(),
+                |index| file.filter(|_| states[index].is_saved),
                 |index, progress| on_progress(&decisions[index], progress),
             )
             .await;
         for ((signed, state), result) in decisions.iter().zip(states).zip(results) {
             state.add_result(result);
-            let Some(store) = &self.pending_store else {
-                continue;
-            };
-            if matches!(state.result, AttemptResult::NotSent) && state.pending_file.is_none() {
+            if let (Some(store), AttemptResult::NotSent) = (&self.pending_store, &state.result)
+                && !(state.is_saved && file.is_some())
+            {
                 let failure = state.error.clone().map(DecisionFailure::NotSent);
                 store.set_failure(signed.compute_digest(), failure);
             }
         }
     }
 
-    /// Makes the plan that a revocation lacked the quorum for, and signs the entries that it adds.
-    async fn verify_revoked_ids(&self, change: &mut SignedChange) -> Result<(), ClientError> {
+    /// Signs a follow-up for the entries that a guard has rejected.
+    fn repeat_withheld_entries(&self, change: &mut SignedChange) {
+        let mut follow_ups = Vec::new();
+        for (signed, state) in change.decisions.iter().zip(&mut change.states) {
+            if let AttemptResult::Acknowledged { outcomes, .. } = &state.result
+                && !mem::replace(&mut state.has_follow_up, true)
+            {
+                let entries = signed
+                    .decision
+                    .command
+                    .get_robot_changes()
+                    .iter()
+                    .zip(outcomes);
+                let withheld = entries
+                    .filter(|(_, outcome)| **outcome == Outcome::Rejected(EntryError::TrustAdded));
+                let entries = Vec::from_iter(withheld.map(|(entry, _)| entry.clone()));
+                follow_ups.extend(self.sign_follow_ups(&signed.decision, &entries));
+            }
+        }
+        change.add_follow_ups(follow_ups);
+    }
+
+    /// Makes the plan that a revocation lacked the quorum for, once its decisions are acknowledged, and
+    /// signs the entries that the plan adds.
+    async fn correct_revoked_ids(&self, change: &mut SignedChange) -> Result<(), ClientError> {
+        let is_settled = |state: &DecisionAttempts| {
+            state.is_follow_up || matches!(state.result, AttemptResult::Acknowledged { .. })
+        };
+        if change.plan.is_verified || !change.states.iter().all(is_settled) {
+            return Ok(());
+        }
+        let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
         let sent_ids: BTreeSet<_> = change
             .list_entries()
             .map(|(entry, _)| entry.robot_id.clone())
             .collect();
         let selector = Selector {
             ids: sent_ids.iter().map(ToString::to_string).collect(),
+            has_literal_ids: true,
             ..Selector::default()
         };
-        let mut plan = self
-            .plan_verified_change(&selector, &RobotOperation::Revoke, change.plan.options)
-            .await?;
+        let plan =
+            self.plan_verified_change(&selector, &RobotOperation::Revoke, change.plan.options);
+        let mut plan = match plan.await {
+            Ok(plan) => plan,
+            Err(error @ ClientError::NoQuorum(_))
+                if change
+                    .list_entries()
+                    .any(|(_, result)| result == not_enrolled) =>
+            {
+                return Err(error);
+            }
+            // The report then names each rejected ID as unknown.
+            Err(_) => return Ok(()),
+        };
         // An ID that was rejected as unknown may have been enrolled since, and then needs a new entry.
-        let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
         let final_ids: BTreeSet<_> = change
             .list_entries()
             .filter(|(_, result)| *result != not_enrolled)
@@ -303,22 +265,7 @@ impl Client {
         plan.changes.retain(|entry| {
             entry.action != RobotAction::Revoke || !final_ids.contains(&entry.robot_id)
         });
-        // The corrections need no file: whoever resends the original decisions derives them again.
-        let state = DecisionAttempts {
-            result: if change.is_repeated {
-                AttemptResult::Unknown
-            } else {
-                AttemptResult::NotSent
-            },
-            pending_file: change.find_correction_file(),
-            ..change.states[0].clone()
-        };
-        let originals = change.decisions.iter().map(|signed| &signed.decision);
-        if let Some(original) = originals.min_by_key(|decision| decision.request_id) {
-            let corrections = self.sign_corrections(original, &plan.changes);
-            change.decisions.extend(corrections);
-            change.states.resize(change.decisions.len(), state);
-        }
+        change.add_follow_ups(self.sign_follow_ups(&change.decisions[0].decision, &plan.changes));
         change.plan.not_applied.extend(plan.not_applied);
         change.plan.corrected_ids = plan.corrected_ids;
         change.plan.is_verified = true;
@@ -326,12 +273,8 @@ impl Client {
     }
 
     /// Signs `changes` with digests that depend only on the arguments. A console and a command
-    /// that both send `original` then revoke each corrected ID once.
-    fn sign_corrections(
-        &self,
-        original: &Decision,
-        changes: &[RobotChange],
-    ) -> Vec<SignedDecision> {
+    /// that both send `original` then apply each of `changes` once.
+    fn sign_follow_ups(&self, original: &Decision, changes: &[RobotChange]) -> Vec<SignedDecision> {
         let batches = self.sign_batches(changes, None, "");
         Vec::from_iter(batches.into_iter().map(|signed| {
             let mut decision = signed.decision;
@@ -343,25 +286,4 @@ impl Client {
             decision.sign(&self.signing_key)
         }))
     }
-}
-
-impl AttemptError {
-    /// Returns the state and the message that replace `receipt_state`, which follows from the receipts.
-    fn into_outcome(self, receipt_state: ChangeState) -> (ChangeState, String) {
-        match self {
-            Self::NeedsConfirmation(cause) => (ChangeState::NeedsConfirmation, cause),
-            Self::OtherCluster(cause) => (ChangeState::OtherCluster, cause),
-            Self::NoQuorum(error) | Self::Unverifiable(error) if receipt_state.is_pending() => {
-                (receipt_state, error.to_string())
-            }
-            Self::NoQuorum(error) => (ChangeState::OutcomeUnknown, describe_unknown_state(&error)),
-            Self::Unverifiable(error) => {
-                (ChangeState::Unverifiable, describe_unknown_state(&error))
-            }
-        }
-    }
-}
-
-fn describe_unknown_state(error: &ClientError) -> String {
-    format!("the decision is committed, but its robots' state is unknown: {error}")
 }

@@ -126,6 +126,8 @@ pub struct Client {
     pub(crate) allows_stale_reads: bool,
     /// Set once a correct replica has shown that the key is or was an operator's.
     pub(crate) is_key_confirmed: Arc<AtomicBool>,
+    /// Set once the latest rules are known to be active.
+    pub(crate) has_latest_rules: Arc<AtomicBool>,
     /// Set once it has been read. The role of a key never changes.
     pub(crate) role: Arc<OnceLock<Role>>,
     pub(crate) pending_store: Option<Arc<PendingStore>>,
@@ -156,6 +158,7 @@ impl Client {
             status_lane: Lane::General,
             allows_stale_reads: false,
             is_key_confirmed: Arc::default(),
+            has_latest_rules: Arc::default(),
             role: Arc::default(),
             pending_store: options
                 .pending_directory

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use qlease_core::{Digest, RobotId, SiteId, ZoneId, ZoneSet};
 use qlease_registry::{
-    Command, Labels, Query, RobotRecord, RobotStatus, RulesVersion, SiteDefinition, SiteSummary,
+    Command, Labels, Query, RobotRecord, RobotStatus, SiteDefinition, SiteSummary,
 };
 use serde::Serialize;
 
@@ -42,11 +42,9 @@ impl Client {
     /// Also reads the names of retired sites, which roles and the audit log still refer to. The
     /// result is for descriptions only, because it finds a retired site as if it were open.
     pub async fn get_full_site_directory(&self) -> Result<SiteDirectory, ClientError> {
-        let (mut sites, rules_version) =
-            tokio::try_join!(self.list_sites(), self.get_rules_version())?;
-        if rules_version >= RulesVersion::V3 {
-            sites.extend(self.read_sites(Query::RetiredSites).await?);
-        }
+        let (mut sites, retired_sites) =
+            tokio::try_join!(self.list_sites(), self.read_sites(Query::RetiredSites))?;
+        sites.extend(retired_sites);
         Ok(sites.into_iter().collect())
     }
 }
@@ -58,10 +56,6 @@ impl FromIterator<SiteSummary> for SiteDirectory {
 }
 
 impl SiteDirectory {
-    pub(crate) fn contains_site(&self, site_id: SiteId) -> bool {
-        self.0.contains_key(&site_id)
-    }
-
     /// Finds the site called `name`.
     pub fn find_site(&self, name: &str) -> Result<&SiteSummary, InputError> {
         let site = self

@@ -4,7 +4,7 @@ use std::fmt;
 
 use futures::future::join_all;
 use qlease_core::ReplicaId;
-use qlease_registry::{DiskUsage, Request, Response, RulesVersion};
+use qlease_registry::{DiskUsage, Request, Response};
 use serde::Serialize;
 
 use crate::Client;
@@ -43,10 +43,6 @@ impl Client {
     }
 
     async fn probe_disk(&self, replica_id: ReplicaId) -> Option<DiskForecast> {
-        // A replica that is not upgraded yet would close the connection.
-        if self.probe_supported_rules(replica_id).await? < RulesVersion::V3 {
-            return None;
-        }
         let mut call = self.transport.call_replicas(
             [replica_id],
             Request::GetDiskUsage,

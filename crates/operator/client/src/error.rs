@@ -42,13 +42,11 @@ pub enum ClientError {
     #[error("replicas agree on a result that does not belong to the query")]
     UnexpectedResult,
     #[error(
-        "this needs rules version {required}, but the cluster applies version {active} until all \
-         its replicas are upgraded; `qlease rules status` shows the progress"
+        "the cluster's upgrade is not complete, so only reads and removals of trust are possible \
+         until rules version {} is active; `qlease rules status` shows the progress",
+        RulesVersion::LATEST
     )]
-    RulesVersion {
-        active: RulesVersion,
-        required: RulesVersion,
-    },
+    UpgradeIncomplete,
     #[error("trust bundle has {replica_count} replicas, but there are {address_count} addresses")]
     AddressCount {
         replica_count: usize,

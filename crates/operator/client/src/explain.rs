@@ -1,6 +1,5 @@
 //! Explains why a robot is slow or untrusted.
 
-mod former_enrolment;
 mod revocation;
 
 use std::borrow::Cow;
@@ -8,9 +7,10 @@ use std::collections::BTreeMap;
 
 use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason, SurroundingsReason};
 use qlease_core::{RobotId, SiteId};
-use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotStatus};
+use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotFacts, RobotStatus};
 use serde::Serialize;
 
+use crate::robot_details::DetailScope;
 use crate::{
     Client, ClientError, ClusterHealth, RobotView, SiteDirectory, SiteStatus, format_time,
 };
@@ -88,10 +88,15 @@ impl Client {
         let robot = sites.describe_robot(robot_id, &record);
         let revocation = self.explain_revocations(robot_id, record).await;
         let events = events.unwrap_or_default();
-        let former = match robot.site {
-            None => self.find_former_enrolment(robot_id, &events).await,
-            Some(_) => Default::default(),
-        };
+        let mut former = RobotFacts::default();
+        if robot.site.is_none() {
+            let details = self
+                .read_robot_details(vec![robot_id.clone()], DetailScope::Sites)
+                .await;
+            former = details
+                .map(|mut robots| robots.remove(0).1.facts)
+                .unwrap_or_default();
+        }
         let history: Vec<_> = events
             .into_iter()
             .map(|event| describe_event(&sites, event))
@@ -119,8 +124,11 @@ impl Client {
             report: site_status.robots.get(robot_id).copied(),
             robot,
             history,
-            former_site: former.site_id.map(|site_id| sites.get_site_name(site_id)),
-            former_labels: former.labels,
+            former_site: former
+                .former_sites
+                .last()
+                .map(|site| sites.get_site_name(site.site_id)),
+            former_labels: former.former_labels,
         })
     }
 }

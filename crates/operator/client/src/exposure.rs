@@ -17,6 +17,7 @@ use qlease_core::{RobotId, SiteId, WallTime};
 use qlease_registry::{RobotAction, RobotFilter, RobotStatus};
 use serde::Serialize;
 
+use crate::robot_details::DetailScope;
 use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
 use crate::{AuditFilter, Client, ClientError, Explanation, HistoryEvent, InputError, format_time};
 
@@ -219,9 +220,15 @@ impl Client {
         });
         walk.await?;
         if let Some(site_id) = site_id {
-            let cursors = Vec::from_iter(sequences.iter().map(|(id, sequence)| (id, *sequence)));
-            let sites = self.find_former_sites(cursors).await?;
-            sequences.retain(|id, _| sites.get(id).is_none_or(|sites| sites.contains(&site_id)));
+            let robots =
+                self.read_robot_details(sequences.keys().cloned().collect(), DetailScope::Sites);
+            for (robot_id, details) in robots.await? {
+                // An ID that was retired without an enrolment has no site.
+                let sites = details.facts.former_sites;
+                if !sites.is_empty() && sites.iter().all(|site| site.site_id != site_id) {
+                    sequences.remove(&robot_id);
+                }
+            }
         }
         Ok(sequences.into_keys().collect())
     }

@@ -2,7 +2,7 @@
 
 use qlease_config::HostAddress;
 use qlease_core::directory::GatewayDirectory;
-use qlease_registry::{Command, Query, QueryResult, RulesVersion};
+use qlease_registry::{Command, Query, QueryResult};
 
 use crate::read::read_result;
 use crate::{Client, ClientError, EntryResult};
@@ -27,11 +27,8 @@ impl Client {
         &self,
         site: Option<(&str, &Vec<HostAddress>)>,
     ) -> Result<GatewayPublication, ClientError> {
-        let (sites, directory, rules_version) = tokio::try_join!(
-            self.get_site_directory(),
-            self.get_gateway_directory(),
-            self.get_rules_version()
-        )?;
+        let (sites, directory) =
+            tokio::try_join!(self.get_site_directory(), self.get_gateway_directory())?;
         let configured = self.gateways.iter().filter(|(name, gateways)| {
             site.is_none()
                 && sites.find_site(name).is_ok()
@@ -44,14 +41,10 @@ impl Client {
         {
             let site_id = sites.find_site(name)?.id;
             let addresses = gateways.iter().map(ToString::to_string).collect();
-            plan.commands.push(if rules_version < RulesVersion::V3 {
-                Command::SetGateways { site_id, addresses }
-            } else {
-                Command::ReplaceGateways {
-                    site_id,
-                    addresses,
-                    known_version: directory.version,
-                }
+            plan.commands.push(Command::ReplaceGateways {
+                site_id,
+                addresses,
+                known_version: directory.version,
             });
             let published = HostAddress::list_published(&directory, name);
             let additions = gateways

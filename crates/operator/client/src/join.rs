@@ -13,7 +13,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{
     Command, EntryError, JoinToken, JoinTokenRecord, Labels, Outcome, Query, QueryResult,
-    RulesVersion, SignedDecision,
+    SignedDecision,
 };
 use serde::Serialize;
 
@@ -112,7 +112,7 @@ impl Client {
             return Err(JoinError::InvalidTerms);
         }
         let ((), sites, directory) = tokio::try_join!(
-            self.require_rules_version(RulesVersion::V2),
+            self.require_latest_rules(),
             self.get_site_directory(),
             self.get_gateway_directory()
         )?;

@@ -5,7 +5,6 @@
 //! has it is enough.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
@@ -13,7 +12,7 @@ use qlease_registry::{DecisionDigest, LogEntry, LogHead, Query, QueryResult, Req
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
-use crate::change::AppliedEntry;
+use crate::in_force::AppliedEntry;
 use crate::retry::{HEDGE_DELAY, RESEND_INTERVAL};
 use crate::transport::CallEvent;
 use crate::{Client, ClientError, DecisionSummary, EntryResult, SiteDirectory, UnappliedId};
@@ -153,8 +152,6 @@ pub(crate) struct LogReader<'a> {
     client: &'a Client,
     next_sequence: u64,
     last_sequence: u64,
-    verified_head: Option<LogHead>,
-    single_source_duration: Duration,
 }
 
 impl<'a> LogReader<'a> {
@@ -163,22 +160,7 @@ impl<'a> LogReader<'a> {
             client,
             next_sequence: first_sequence.max(1),
             last_sequence,
-            verified_head: None,
-            single_source_duration: Duration::ZERO,
         }
-    }
-
-    /// Omits the quorum read for a page that ends at `head`, which a quorum must have confirmed.
-    pub(crate) fn with_verified_head(mut self, head: LogHead) -> Self {
-        self.verified_head = Some(head);
-        self
-    }
-
-    /// Asks no further replica for a page during `duration`, while one is sending it. The first
-    /// gets [`RESEND_INTERVAL`] to start.
-    pub(crate) fn with_single_source_duration(mut self, duration: Duration) -> Self {
-        self.single_source_duration = duration;
-        self
     }
 
     /// Returns the next entries, or `None` at the end of the range.
@@ -198,12 +180,11 @@ impl<'a> LogReader<'a> {
     async fn fetch_verified_page(&self) -> Result<Page, ClientError> {
         let mut sources = self.client.transport.list_log_sources().into_iter();
         let (mut attempts, mut pending_ids) = (FuturesUnordered::new(), Vec::new());
-        let start_time = Instant::now();
-        let mut hedge_time = start_time;
+        let mut hedge_time = Instant::now();
         while sources.len() > 0 || !attempts.is_empty() {
             if Instant::now() >= hedge_time {
                 hedge_time = Instant::now() + HEDGE_DELAY;
-                if self.needs_further_source(&pending_ids, start_time.elapsed())
+                if self.needs_further_source(&pending_ids)
                     && let Some(replica_id) = sources.next()
                 {
                     pending_ids.push(replica_id);
@@ -226,13 +207,12 @@ impl<'a> LogReader<'a> {
             };
             if let Some(last) = entries.last()
                 && self.is_requested_chain(&entries)
-                && (self.verified_head == Some(LogHead::from(&last.record))
-                    || self
-                        .client
-                        .find_decision(last.record.digest)
-                        .await?
-                        .as_ref()
-                        == Some(&last.record))
+                && self
+                    .client
+                    .find_decision(last.record.digest)
+                    .await?
+                    .as_ref()
+                    == Some(&last.record)
             {
                 self.client.transport.set_log_source(replica_id);
                 return Ok(Page::Entries(entries));
@@ -242,15 +222,12 @@ impl<'a> LogReader<'a> {
     }
 
     /// Returns whether too few of `pending_ids` are sending. Up to f could all trickle on purpose.
-    fn needs_further_source(&self, pending_ids: &[ReplicaId], elapsed: Duration) -> bool {
+    fn needs_further_source(&self, pending_ids: &[ReplicaId]) -> bool {
         let transport = &self.client.transport;
         let advancing_count = (pending_ids.iter())
             .filter_map(|&replica_id| transport.poll_progress_time(replica_id))
             .filter(|&time| transport.read_time() < time + RESEND_INTERVAL)
             .count();
-        if elapsed < self.single_source_duration {
-            return advancing_count == 0 && (pending_ids.is_empty() || elapsed >= RESEND_INTERVAL);
-        }
         advancing_count <= transport.trust_bundle.borrow().get_fault_count_max()
     }
 

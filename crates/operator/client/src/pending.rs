@@ -1,40 +1,32 @@
 //! The operator's local record of decisions that are not acknowledged.
 //!
-//! `DIGEST.decision` holds a signed decision that only removes trust, from before its first send until
-//! its change is final. `DIGEST.failure` holds the cause for which a decision was refused or not sent.
-//! `HASH.context` holds the [`ChangeContext`] that the saved decisions of one change share, and
-//! `CLUSTER_ID.sequence` the newest [`LogPosition`] that the operator has seen. `HASH.unsaved` describes
-//! a removal that is neither acknowledged nor saved.
+//! `DIGEST.decision` holds a change that only removes trust, from before its first send until its
+//! result is final. `DIGEST.failure` says why a decision was refused, not sent or discarded.
+//! `CLUSTER_ID.sequence` holds the end of the log as the operator last saw it, and `HASH.unsaved`
+//! describes a removal that is neither acknowledged nor saved.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::file::sync_directory;
 use qlease_config::{ConfigError, OperatorFiles, read_file};
-use qlease_core::{ClusterId, Digest, WallTime, codec};
-use qlease_registry::{Decision, DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
-use serde::{Deserialize, Serialize};
-
-use crate::UnappliedId;
-use crate::change::{Baseline, get_change_identity};
+use qlease_core::{ClusterId, Digest, codec};
+use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
 
 const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
-const CONTEXT_EXTENSION: &str = "context";
 const SEQUENCE_EXTENSION: &str = "sequence";
 const UNSAVED_EXTENSION: &str = "unsaved";
 /// Most failure records. The oldest ones are deleted.
 const FAILURE_COUNT_MAX: usize = 1000;
-/// Shortest interval between two writes of an unchanged log sequence.
-const POSITION_WRITE_INTERVAL: Duration = Duration::from_secs(10);
 
-/// Why no replica can commit a decision as it was signed. Each variant holds the error message.
+/// Why a decision is no longer sent. A string is the error message.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DecisionFailure {
     /// A quorum refused the decision.
@@ -43,9 +35,11 @@ pub enum DecisionFailure {
     NotSent(String),
     /// A quorum refused the decision, but the same digest can commit with a further approval.
     MissingApproval(String),
+    /// Its saved change was discarded. A replica that holds the decision can still commit it.
+    Discarded,
 }
 
-/// Reads a proposal file or a pending decision.
+/// Reads a proposal file.
 pub fn read_decision_file(path: &Path) -> Result<SignedDecision, ConfigError> {
     codec::decode(&read_file(path, REQUEST_SIZE_MAX as u64)?, REQUEST_SIZE_MAX)
         .map_err(|error| ConfigError::from_message(path, format!("not a signed decision: {error}")))
@@ -68,23 +62,6 @@ pub(crate) fn is_deleted(path: &Path) -> bool {
     matches!(path.try_exists(), Ok(false))
 }
 
-/// What a resend needs to know about a change besides its decisions. Version 0.3 saved none.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct ChangeContext {
-    pub(crate) block_unknown_ids: bool,
-    /// The IDs for which the change has no entry.
-    pub(crate) not_applied: Vec<UnappliedId>,
-    pub(crate) baseline: Baseline,
-}
-
-/// A sequence that the audit log has certainly reached.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct LogPosition {
-    pub(crate) sequence: u64,
-    /// When the log had no later entry, by this host's clock.
-    pub(crate) observed_at: WallTime,
-}
-
 #[derive(Debug)]
 pub(crate) struct PendingStore {
     files: OperatorFiles,
@@ -93,8 +70,8 @@ pub(crate) struct PendingStore {
     legacy_directory: Option<PathBuf>,
     /// The files that this process wrote and deletes by itself.
     own_files: Mutex<BTreeSet<PathBuf>>,
-    /// The newest log position that this process has seen.
-    known_position: Mutex<Option<LogPosition>>,
+    /// The highest audit log sequence that this process has seen.
+    known_sequence: AtomicU64,
 }
 
 impl PendingStore {
@@ -108,21 +85,19 @@ impl PendingStore {
             files,
             directory,
             own_files: Mutex::default(),
-            known_position: Mutex::default(),
+            known_sequence: AtomicU64::default(),
         }
     }
 
-    pub(crate) fn save_decision(&self, signed: &SignedDecision) -> Result<PathBuf, ConfigError> {
-        let path = self.get_path(signed.compute_digest(), DECISION_EXTENSION);
-        self.files.write_file(&path, &codec::encode(signed))?;
-        self.lock_own_files().insert(path.clone());
+    /// Saves the encoded change whose first decision has `digest`.
+    pub(crate) fn save_change(
+        &self,
+        digest: DecisionDigest,
+        bytes: &[u8],
+    ) -> Result<PathBuf, ConfigError> {
+        let path = self.get_path(digest, DECISION_EXTENSION);
+        self.files.write_file(&path, bytes)?;
         Ok(path)
-    }
-
-    pub(crate) fn find_decision_file(&self, digest: DecisionDigest) -> Option<PathBuf> {
-        self.iter_directories()
-            .map(|directory| directory.join(format!("{digest}.{DECISION_EXTENSION}")))
-            .find(|path| path.exists())
     }
 
     pub(crate) fn list_decision_files(&self) -> Result<Vec<PathBuf>, ConfigError> {
@@ -157,62 +132,40 @@ impl PendingStore {
         })
     }
 
-    /// Records that this process no longer sends the decisions in `paths`.
-    pub(crate) fn release_files<'a>(&self, paths: impl Iterator<Item = &'a PathBuf>) {
-        let mut own_files = self.lock_own_files();
-        for path in paths {
-            own_files.remove(path);
+    /// Records whether this process is sending the change in `path`.
+    pub(crate) fn set_own_file(&self, path: &Path, is_own: bool) {
+        if is_own {
+            self.lock_own_files().insert(path.into());
+        } else {
+            self.lock_own_files().remove(path);
         }
     }
 
-    /// Saves the `context` of the change that `decision` belongs to.
-    pub(crate) fn save_context(
-        &self,
-        decision: &Decision,
-        context: &ChangeContext,
-    ) -> Result<(), ConfigError> {
-        let bytes = serde_json::to_vec(context).expect("all keys of a context are strings");
-        self.files
-            .write_file(&self.get_context_path(decision), &bytes)
-    }
-
-    pub(crate) fn read_context(&self, decision: &Decision) -> Result<ChangeContext, ConfigError> {
-        let path = self.get_context_path(decision);
-        match fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes)
-                .map_err(|error| ConfigError::from_message(&path, error)),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(ChangeContext::default()),
-            Err(error) => Err(ConfigError::new(&path, error)),
-        }
-    }
-
-    pub(crate) fn remove_context(&self, decision: &Decision) {
-        remove_record(&self.get_context_path(decision));
-    }
-
-    /// Records `position`, for later processes too if the directory exists.
+    /// Records that the log has reached `sequence`, for later processes too.
     ///
-    /// A console calls this for each log head that it reads, so the write is not durable. After a
-    /// lost or truncated record, the position is unknown.
-    pub(crate) fn observe_position(&self, cluster_id: ClusterId, position: LogPosition) {
-        let mut known_position = self.lock_known_position();
-        *known_position = known_position.max(Some(position));
+    /// A console calls this for each log head that it reads, so only the first write is durable.
+    pub(crate) fn record_sequence(&self, cluster_id: ClusterId, sequence: u64) {
         let path = self.get_path(cluster_id, SEQUENCE_EXTENSION);
-        if read_record(&path).is_some_and(|saved: LogPosition| {
-            (saved.sequence, saved.observed_at + POSITION_WRITE_INTERVAL)
-                > (position.sequence, position.observed_at)
-        }) {
+        if self.known_sequence.fetch_max(sequence, Ordering::Relaxed) >= sequence
+            || read_sequence(&path) >= sequence
+        {
             return;
         }
-        if let Err(error) = fs::write(path, codec::encode(&position)) {
+        let bytes = codec::encode(&sequence);
+        let file = fs::File::options().write(true).open(&path);
+        if file
+            .and_then(|mut file| io::Write::write_all(&mut file, &bytes))
+            .is_err()
+            && let Err(error) = self.files.write_file(&path, &bytes)
+        {
             tracing::debug!(%error, "cannot record the audit log sequence");
         }
     }
 
-    /// Returns the newest position that this key has seen in the audit log of `cluster_id`.
-    pub(crate) fn read_known_position(&self, cluster_id: ClusterId) -> Option<LogPosition> {
-        let known_position = self.lock_known_position();
-        known_position.max(read_record(&self.get_path(cluster_id, SEQUENCE_EXTENSION)))
+    /// Returns the highest sequence that this key has seen in the log of `cluster_id`, or 0.
+    pub(crate) fn read_known_sequence(&self, cluster_id: ClusterId) -> u64 {
+        let stored = read_sequence(&self.get_path(cluster_id, SEQUENCE_EXTENSION));
+        stored.max(self.known_sequence.load(Ordering::Relaxed))
     }
 
     /// Replaces or deletes the failure record of `digest`. It is informational, so errors are logged.
@@ -267,19 +220,8 @@ impl PendingStore {
         [&self.directory].into_iter().chain(&self.legacy_directory)
     }
 
-    fn get_context_path(&self, decision: &Decision) -> PathBuf {
-        let hash = Digest::compute("qlease/change-identity", &get_change_identity(decision));
-        self.get_path(hash, CONTEXT_EXTENSION)
-    }
-
-    fn get_path(&self, name: impl Display, extension: &str) -> PathBuf {
+    pub(crate) fn get_path(&self, name: impl Display, extension: &str) -> PathBuf {
         self.directory.join(format!("{name}.{extension}"))
-    }
-
-    fn lock_known_position(&self) -> MutexGuard<'_, Option<LogPosition>> {
-        self.known_position
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_own_files(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
@@ -310,8 +252,15 @@ fn read_record<T: BorshDeserialize>(path: &Path) -> Option<T> {
     .ok()
 }
 
+/// Ignores the time with which release 0.4.0 followed the sequence.
+fn read_sequence(path: &Path) -> u64 {
+    let bytes = read_file(path, REQUEST_SIZE_MAX as u64).unwrap_or_default();
+    let prefix = bytes.get(..=size_of::<u64>()).unwrap_or_default();
+    codec::decode(prefix, prefix.len()).unwrap_or(0)
+}
+
 /// Deletes an informational file, so an error is only logged.
-fn remove_record(path: &Path) {
+pub(crate) fn remove_record(path: &Path) {
     if let Err(error) = remove_file(path)
         && path.exists()
     {

@@ -11,14 +11,15 @@ use std::time::Duration;
 
 use qlease_core::RobotId;
 use qlease_registry::{
-    JoinTokenKey, Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion,
+    JoinTokenKey, Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
 use crate::selection::Lookup;
 use crate::{
-    Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector, SiteDirectory,
+    Baseline, Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector,
+    SiteDirectory,
 };
 
 /// The longest time for which a revocation by ID waits for one read. Without a quorum it still
@@ -59,6 +60,9 @@ pub struct ChangePlan {
     /// The entries to sign. There may be none.
     #[serde(skip)]
     pub changes: Vec<RobotChange>,
+    /// What the plan has seen of the audit log.
+    #[serde(skip)]
+    pub baseline: Baseline,
     /// The options with which the plan was made.
     #[serde(skip)]
     pub options: PlanOptions,
@@ -145,13 +149,15 @@ impl Client {
                 .await;
         }
         let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
-        match client
-            .plan_verified_change(selector, operation, options)
-            .await
-        {
+        let (result, baseline) = tokio::join!(
+            client.plan_verified_change(selector, operation, options),
+            self.read_baseline()
+        );
+        match result {
             Err(ClientError::NoQuorum(_)) => {
                 let mut plan = ChangePlan {
                     options,
+                    baseline,
                     ..ChangePlan::default()
                 };
                 for robot_id in selector.list_unverified_ids(&mut plan)? {
@@ -165,13 +171,32 @@ impl Client {
     }
 
     /// Creates the plan of `changes` that the caller has checked, such as those of an import.
-    pub async fn plan_entries(&self, mut changes: Vec<RobotChange>) -> ChangePlan {
-        self.adapt_to_rules_version(&mut changes).await;
-        ChangePlan {
+    pub async fn plan_entries(&self, changes: Vec<RobotChange>) -> ChangePlan {
+        let mut plan = ChangePlan {
             changes,
             is_verified: true,
             ..ChangePlan::default()
+        };
+        if plan
+            .changes
+            .iter()
+            .any(|change| change.action.only_removes_trust())
+        {
+            plan.baseline = self.read_baseline().await;
         }
+        plan
+    }
+
+    /// Reads the end of the log from f + 1 replicas, if they answer soon.
+    async fn read_baseline(&self) -> Baseline {
+        let client = self
+            .with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT))
+            .with_stale_reads();
+        let head = client.get_log_head().await;
+        head.map_or_else(
+            |_| Baseline::default(),
+            |head| Baseline::from_sequence(head.sequence),
+        )
     }
 
     /// Does [`Self::plan_change`], but always waits for a quorum.
@@ -202,7 +227,6 @@ impl Client {
                 self.exclude_unblockable_ids(&mut robots, &mut plan).await?
             }
             RobotOperation::Retire => check_retirement(&robots, selector)?,
-            RobotOperation::Release => self.require_rules_version(RulesVersion::V2).await?,
             RobotOperation::UpdateLabels { remove, .. } if !robots.is_empty() => {
                 check_label_keys(&robots, remove)?
             }
@@ -212,7 +236,8 @@ impl Client {
             return Err(InputError::NoMatch.into());
         }
         plan.add_changes(&sites, &robots, operation, &role)?;
-        self.adapt_to_rules_version(&mut plan.changes).await;
+        let sequences = robots.iter().map(|(_, record)| record.last_sequence);
+        plan.baseline = Baseline::from_sequence(sequences.max().unwrap_or(0));
         Ok(plan)
     }
 
@@ -274,30 +299,6 @@ impl Client {
             }
         }
         Ok(())
-    }
-
-    /// Replaces the actions that the active rules lack. Under version 1, `Revoke` blocks an ID.
-    /// Before version 4, a retirement has no precondition. If the version cannot be read, the
-    /// submission reports that.
-    async fn adapt_to_rules_version(&self, changes: &mut [RobotChange]) {
-        let get_predecessor = |action: &RobotAction| match action {
-            RobotAction::Block => Some(RobotAction::Revoke),
-            RobotAction::RetireInactive { .. } => Some(RobotAction::Retire),
-            _ => None,
-        };
-        if changes
-            .iter()
-            .any(|change| get_predecessor(&change.action).is_some())
-            && let Ok(rules_version) = self.get_rules_version().await
-        {
-            for RobotChange { action, .. } in changes {
-                if action.get_rules_version() > rules_version
-                    && let Some(predecessor) = get_predecessor(action)
-                {
-                    *action = predecessor;
-                }
-            }
-        }
     }
 
     /// Returns the role against which entries are previewed. A revocation does not wait for this read

@@ -13,7 +13,6 @@ use qlease_registry::{
     SiteSummary,
 };
 
-use crate::pending::LogPosition;
 use crate::read_quorum::{AnswerCollector, RejectionCollector, ReplicatedHeadCollector};
 use crate::transport::CallEvent;
 use crate::{Client, ClientError};
@@ -185,11 +184,7 @@ impl Client {
 
     fn record_log_position(&self, head: &LogHead) {
         if let Some(store) = &self.pending_store {
-            let position = LogPosition {
-                sequence: head.sequence,
-                observed_at: qlease_clock::read_wall_time(),
-            };
-            store.observe_position(self.get_trust_bundle().cluster, position);
+            store.record_sequence(self.get_trust_bundle().cluster, head.sequence);
         }
     }
 

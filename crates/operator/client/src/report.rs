@@ -61,7 +61,7 @@ pub enum ChangeState {
     NotSent,
     /// At least one decision may have been applied, or may be applied later (R3).
     OutcomeUnknown,
-    /// A removal was not sent again, because trust was added since it was signed.
+    /// A removal is not applied to the robots that have gained trust since it was signed.
     NeedsConfirmation,
     /// A removal is no longer sent, because its saved decision was deleted. A replica that holds the
     /// decision can still commit it.
@@ -172,6 +172,20 @@ impl ChangeReport {
         self.effective_at.take_if(|_| self.entries.is_empty());
         self.not_applied.extend(undone_ids);
         self.update_state(false);
+    }
+
+    /// Records the `error` that ended an attempt before it had sent every decision and checked every result.
+    pub(crate) fn set_attempt_error(&mut self, error: &crate::ClientError) {
+        let mut message = error.to_string();
+        if !self.state.is_pending() {
+            message =
+                format!("the decision is committed, but its robots' state is unknown: {error}");
+            self.state = match error {
+                crate::ClientError::NoQuorum(_) => ChangeState::OutcomeUnknown,
+                _ => ChangeState::Unverifiable,
+            };
+        }
+        (self.effective_at, self.decisions[0].error) = (None, Some(message));
     }
 
     pub(crate) fn add_entry(

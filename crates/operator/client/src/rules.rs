@@ -1,10 +1,14 @@
 //! Reads the cluster's rules version and the usage of its growth limits.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qlease_core::ReplicaId;
-use qlease_registry::{LimitUsage, Query, QueryResult, Request, Response, RulesVersion};
+use qlease_registry::{
+    Command, ConfigurationChange, GatewayKeyChange, LimitUsage, Query, QueryResult, Request,
+    Response, RulesVersion,
+};
 
 use crate::read::read_result;
 use crate::transport::CallEvent;
@@ -12,6 +16,9 @@ use crate::{Client, ClientError};
 
 /// The time after which a replica's supported version counts as unknown.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The interval at which a change checks whether the replicas have activated the latest rules.
+const ACTIVATION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// One replica's unverified claims.
 #[derive(Clone, Copy)]
@@ -21,8 +28,7 @@ pub(crate) struct ReplicaRules {
 }
 
 impl Client {
-    /// Returns the active rules version, which never decreases. Check it before sending a command or
-    /// query of a later version: a replica of an earlier release closes the connection on one.
+    /// Returns the active rules version, which never decreases.
     pub async fn get_rules_version(&self) -> Result<RulesVersion, ClientError> {
         let result = self.run_query(Query::create_rules_version_query()).await?;
         extract_version(&result).ok_or(ClientError::UnexpectedResult)
@@ -75,21 +81,58 @@ impl Client {
         }
     }
 
-    /// Fails if the active rules version is below `required`. Reads nothing for version 1.
-    pub async fn require_rules_version(&self, required: RulesVersion) -> Result<(), ClientError> {
-        if required == RulesVersion::V1 {
-            return Ok(());
+    /// Returns whether the latest rules are active. Check it before sending a query that they add: a
+    /// replica of the previous release closes the connection on one.
+    pub(crate) async fn has_latest_rules(&self) -> Result<bool, ClientError> {
+        if !self.has_latest_rules.load(Ordering::Relaxed)
+            && self.get_rules_version().await? == RulesVersion::LATEST
+        {
+            self.has_latest_rules.store(true, Ordering::Relaxed);
         }
-        let active = self.get_rules_version().await?;
-        if active < required {
-            return Err(ClientError::RulesVersion { active, required });
+        Ok(self.has_latest_rules.load(Ordering::Relaxed))
+    }
+
+    /// Fails unless the latest rules are active. If every replica supports them, it waits for that.
+    pub async fn require_latest_rules(&self) -> Result<(), ClientError> {
+        let deadline = tokio::time::Instant::now() + self.timeout;
+        while !self.has_latest_rules().await? {
+            let supported = self.list_supported_rules().await;
+            if supported
+                .iter()
+                .flatten()
+                .any(|version| *version < RulesVersion::LATEST)
+                || tokio::time::Instant::now() >= deadline
+            {
+                return Err(ClientError::UpgradeIncomplete);
+            }
+            tokio::time::sleep(ACTIVATION_POLL_INTERVAL).await;
         }
         Ok(())
     }
 
+    /// Permits only removals of trust and the activation itself until the latest rules are active.
+    pub(crate) async fn check_rules_version(&self, command: &Command) -> Result<(), ClientError> {
+        match command {
+            Command::ChangeRobots(changes)
+                if changes
+                    .iter()
+                    .all(|change| change.action.only_removes_trust()) =>
+            {
+                Ok(())
+            }
+            Command::RevokeJoinToken(_)
+            | Command::ChangeGatewayKeys(GatewayKeyChange::Withdraw(_))
+            | Command::Configure {
+                change:
+                    ConfigurationChange::RemoveOperator(_) | ConfigurationChange::ActivateRules(_),
+                ..
+            } => Ok(()),
+            _ => self.require_latest_rules().await,
+        }
+    }
+
     /// Returns the growth limits whose usage is not zero.
     pub async fn list_limit_usage(&self) -> Result<Vec<LimitUsage>, ClientError> {
-        self.require_rules_version(RulesVersion::V2).await?;
         read_result!(self, Query::LimitUsage, QueryResult::LimitUsage(usage) => usage)
     }
 }

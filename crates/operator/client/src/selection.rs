@@ -201,7 +201,7 @@ impl Client {
         if digests.is_empty() {
             return Ok(robots);
         }
-        let robot_revocations = self.get_revocations_including(&robots, digests).await?;
+        let robot_revocations = self.get_all_revocations(&robots).await?;
         let digests = self.expand_to_changes(digests, &robot_revocations).await?;
         let covered = robots
             .into_iter()

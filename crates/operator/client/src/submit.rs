@@ -11,7 +11,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{MonotonicTime, TrustBundle, WallTime};
 use qlease_registry::{
     Acknowledgement, Command, DECISION_ENTRY_COUNT_MAX, DECISION_SIZE_MAX, Decision,
-    DecisionDigest, JoinTokenKey, Rejection, RobotChange, RulesVersion, SignedDecision,
+    DecisionDigest, JoinTokenKey, Rejection, RobotChange, SignedDecision,
 };
 use tokio::sync::SemaphorePermit;
 
@@ -211,11 +211,7 @@ impl Client {
     ) -> Result<Acknowledgement, ClientError> {
         signed.validate()?;
         let digest = signed.compute_digest();
-        let required_version = match &signed.decision.command {
-            command if command.activates_rules() => RulesVersion::V1,
-            command => command.get_rules_version(),
-        };
-        match self.require_rules_version(required_version).await {
+        match self.check_rules_version(&signed.decision.command).await {
             Err(ClientError::NoQuorum(details)) => {
                 return Err(ClientError::NotSent { digest, details });
             }
@@ -226,7 +222,9 @@ impl Client {
                 store.set_failure(digest, failure);
             }
         };
-        set_failure(None);
+        if !hooks.pending_file.is_some_and(is_deleted) {
+            set_failure(None);
+        }
         let lane = if signed.decision.command.is_urgent() {
             Lane::Urgent
         } else {

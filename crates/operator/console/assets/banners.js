@@ -1,7 +1,8 @@
 // The alerts above every page.
 
 /** @import { Schemas } from "./api.js" */
-import { createAlert, createLink, formatCount, joinLinks } from "./dom.js";
+import { callApi } from "./api.js";
+import { createAlert, createButton, createLink, formatCount, joinLinks } from "./dom.js";
 
 const KEY_REFUSAL_MESSAGE =
   "The replicas refuse this console's key: it was removed, or never added. The console can change nothing, " +
@@ -87,13 +88,23 @@ function createGatewayAlerts(sites) {
 }
 
 /** @param {Schemas["Overview"]} overview */
-function createPendingAlerts({ pending_operations: operations, pending_errors: errors }) {
+function createPendingAlerts(overview) {
+  const { pending_operations: operations, pending_errors: errors, unread_operations: unread } = overview;
   const links = operations.map(({ id, robot_count: count }) =>
     createLink(`change/${id}`, formatCount(count, "robot")),
   );
   const message = `${formatCount(links.length, "change")} without an acknowledgement, which this console keeps sending`;
   return [
     ...(links.length > 0 ? [createAlert("error", message, ...joinLinks(links))] : []),
+    ...unread.map(({ id, message: result }) =>
+      createAlert(
+        "error",
+        `A resent change has finished: ${result}`,
+        createLink(`change/${id}`, "Result"),
+        " ",
+        createButton("Dismiss", () => void callApi(`/operations/${id}/dismiss`, {})),
+      ),
+    ),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
   ];
 }

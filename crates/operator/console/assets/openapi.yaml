@@ -157,6 +157,14 @@ paths:
       responses:
         "200": { description: Newest first, content: { application/json: { schema: { $ref: "#/components/schemas/Revocations" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /operations/{id}/dismiss:
+    post:
+      operationId: dismissOperation
+      summary: Delete the saved change of one of unread_operations
+      parameters: [{ $ref: "#/components/parameters/Id" }]
+      responses:
+        "200": { description: The operation, content: { application/json: { schema: { $ref: "#/components/schemas/Operation" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /operations/{id}/submit:
     post:
       operationId: submitOperation
@@ -367,7 +375,7 @@ components:
       properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, feed_warnings, cloned_robots, disks]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, cloned_robots, disks]
       properties:
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
@@ -403,6 +411,10 @@ components:
           type: array
           description: The changes that timed out and that the console keeps sending
           items: { type: object, required: [id, robot_count], properties: { id: { type: string }, robot_count: { type: integer } } }
+        unread_operations:
+          type: array
+          description: The resent changes that did not apply to every ID, until they are dismissed
+          items: { type: object, required: [id, message], properties: { id: { type: string }, message: { type: string } } }
         pending_errors: { $ref: "#/components/schemas/Names", description: Why kept revocations cannot be read from disk }
         sites: { type: array, items: { $ref: "#/components/schemas/Site" } }
     Site:

@@ -18,7 +18,7 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_registry::{DecisionDigest, RobotChange, RobotStatus};
 use serde::Serialize;
 
-pub(crate) use self::submission::{resend_kept_changes, start_submission};
+pub(crate) use self::submission::{dismiss_operation, resend_kept_changes, start_submission};
 pub(crate) use self::table::OperationTable;
 
 /// The most robots that the polled state of an operation lists.
@@ -34,39 +34,11 @@ pub(crate) enum OperationState {
     Sending,
     Submitted,
     Committed,
-    /// Every ID has a quorum of receipts that report it as applied (R3).
-    Acknowledged,
     /// Acknowledged, and the revocation bound has passed if the operation removes trust.
     Effective,
-    /// At least one ID was not applied. The others were.
-    Rejected,
-    Refused,
-    NotSent,
-    OutcomeUnknown,
-    /// A removal is not sent again, because trust was added since it was signed.
-    NeedsConfirmation,
-    /// A removal is not sent again, because its saved decision was deleted.
-    Discarded,
-    /// A saved removal is not sent, because it was signed for another cluster ID.
-    OtherCluster,
-    /// Applied earlier, but whether it is still in force cannot be read.
-    Unverifiable,
-}
-
-impl From<ChangeState> for OperationState {
-    fn from(state: ChangeState) -> Self {
-        match state {
-            ChangeState::Acknowledged => Self::Acknowledged,
-            ChangeState::Rejected => Self::Rejected,
-            ChangeState::Refused => Self::Refused,
-            ChangeState::NotSent => Self::NotSent,
-            ChangeState::OutcomeUnknown => Self::OutcomeUnknown,
-            ChangeState::NeedsConfirmation => Self::NeedsConfirmation,
-            ChangeState::Discarded => Self::Discarded,
-            ChangeState::OtherCluster => Self::OtherCluster,
-            ChangeState::Unverifiable => Self::Unverifiable,
-        }
-    }
+    /// The result of the last attempt.
+    #[serde(untagged)]
+    Reported(ChangeState),
 }
 
 impl OperationState {
@@ -170,8 +142,24 @@ impl Operation {
         let mut decisions = self.report.iter().flat_map(|report| &report.decisions);
         matches!(
             self.state,
-            OperationState::NotSent | OperationState::Refused
+            OperationState::Reported(ChangeState::NotSent | ChangeState::Refused)
         ) && decisions.any(|decision| decision.digest == digest && decision.sequence.is_none())
+    }
+
+    /// Describes the result, if the saved change only waits for an operator to see that.
+    pub(crate) fn describe_unread_result(&self) -> Option<String> {
+        let report = self.report.as_ref().filter(|report| {
+            let mut files = report
+                .decisions
+                .iter()
+                .flat_map(|decision| &decision.pending_file);
+            report.state.is_final() && files.any(|path| std::path::Path::new(path).exists())
+        })?;
+        Some(format!(
+            "applied to {} of its IDs; {}",
+            report.applied_count,
+            submission::describe_failure(report)
+        ))
     }
 
     /// Returns whether the operation has removed trust, and `submit` has not reported that yet.
@@ -186,7 +174,7 @@ impl Operation {
     pub(crate) fn add_undone_ids(&mut self, undone_ids: Vec<UnappliedId>) {
         if let Some(report) = self.report.as_mut().filter(|_| !undone_ids.is_empty()) {
             Arc::make_mut(report).add_undone_ids(undone_ids);
-            self.state = report.state.into();
+            self.state = OperationState::Reported(report.state);
         }
     }
 

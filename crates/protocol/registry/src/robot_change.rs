@@ -55,7 +55,7 @@ impl Registry {
         let charged_limit = self.find_charged_limit(context, &record, &change.action);
         let mut facts = self.get_robot_facts(&change.robot_id, &record);
         if let Some(guard) = &context.guard
-            && guard.rejects_entry(index, facts.trust_added_sequence)
+            && guard.rejects_entry(index, facts.get_last_trust_sequence())
         {
             return Err(EntryError::TrustAdded);
         }

@@ -15,7 +15,11 @@ use crate::{Labels, Registry, Revocation, Revocations, RobotAction, RobotRecord,
 pub struct RobotFacts {
     /// The last change before rules version 5. The other fields omit it and all earlier ones.
     pub omitted_sequence: u64,
-    /// The last change that added any trust.
+    /// Whether the robot has been active since `omitted_sequence`.
+    pub has_been_active: bool,
+    /// The enrolment, if that was the ID's first change.
+    pub enrolment_sequence: u64,
+    /// The last change that added trust, other than that enrolment.
     pub trust_added_sequence: u64,
     /// The last of those that can answer a revocation: a reinstatement, a release or a new key.
     pub trust_restored_sequence: u64,
@@ -30,6 +34,8 @@ pub struct RobotFacts {
 pub struct FormerSite {
     /// The site.
     pub site_id: SiteId,
+    /// The change by which the robot last left it.
+    pub sequence: u64,
     /// How the robot stands towards it.
     pub relation: SiteRelation,
 }
@@ -64,9 +70,14 @@ impl RobotFacts {
         let get_sequence = |condition| if condition { record.last_sequence } else { 0 };
         Self {
             omitted_sequence: get_sequence(record.version > 1),
-            trust_added_sequence: get_sequence(record.version == 1 && record.enrolment.is_some()),
+            enrolment_sequence: get_sequence(record.version == 1 && record.enrolment.is_some()),
             ..Self::default()
         }
+    }
+
+    /// Returns the last change that added any trust.
+    pub fn get_last_trust_sequence(&self) -> u64 {
+        self.trust_added_sequence.max(self.enrolment_sequence)
     }
 
     /// Adds the `action` that was applied to the record `previous` at `sequence`.
@@ -76,12 +87,13 @@ impl RobotFacts {
         action: &RobotAction,
         sequence: u64,
     ) {
+        self.has_been_active |= previous.status == RobotStatus::Active;
         let is_first = action.get_expected_version() == Some(0);
         match action {
             RobotAction::Admit { .. } | RobotAction::Move { .. } => {
                 self.trust_added_sequence = sequence
             }
-            RobotAction::Enrol { .. } if is_first => self.trust_added_sequence = sequence,
+            RobotAction::Enrol { .. } if is_first => self.enrolment_sequence = sequence,
             _ if action.adds_trust() => {
                 (self.trust_added_sequence, self.trust_restored_sequence) = (sequence, sequence);
             }
@@ -108,19 +120,23 @@ impl RobotFacts {
                     RobotStatus::Active => SiteRelation::LeftTrusted,
                     _ => SiteRelation::LeftUntrusted,
                 };
-                self.add_former_site(enrolment.site_id, relation);
+                self.add_former_site(enrolment.site_id, sequence, relation);
             }
             (RobotAction::Retire | RobotAction::RetireInactive { .. }, Some(enrolment)) => {
                 self.former_labels = Some(enrolment.labels.clone());
-                self.add_former_site(enrolment.site_id, SiteRelation::LeftUntrusted);
+                self.add_former_site(enrolment.site_id, sequence, SiteRelation::LeftUntrusted);
             }
             _ => {}
         }
     }
 
-    fn add_former_site(&mut self, site_id: SiteId, relation: SiteRelation) {
+    fn add_former_site(&mut self, site_id: SiteId, sequence: u64, relation: SiteRelation) {
         self.former_sites.retain(|site| site.site_id != site_id);
-        self.former_sites.push(FormerSite { site_id, relation });
+        self.former_sites.push(FormerSite {
+            site_id,
+            sequence,
+            relation,
+        });
     }
 }
 

@@ -1,14 +1,16 @@
 //! What is known about the decisions of one change, and the report that follows from it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 
+use qlease_core::RobotId;
 use qlease_registry::{
     Acknowledgement, DecisionDigest, EntryError, Outcome, RobotAction, RobotChange, SignedDecision,
 };
 
-use super::{AppliedEntry, Baseline};
-use crate::pending::{ChangeContext, is_deleted};
+use super::file::{Intent, SavedChange};
+use crate::in_force::AppliedEntry;
+use crate::pending::is_deleted;
 use crate::{
     ChangePlan, ChangeReport, ChangeState, ClientError, DecisionReport, EntryResult,
     UnappliedCause, UnappliedId,
@@ -23,14 +25,19 @@ pub struct SignedChange {
     pub(super) states: Vec<DecisionAttempts>,
     /// The plan without its robots and entries.
     pub(super) plan: ChangePlan,
-    /// What the operator had seen of the cluster's state.
-    pub(super) baseline: Baseline,
+    /// The file of the saved decisions. It may have been deleted since.
+    pub(super) file: Option<PathBuf>,
+    /// Why there is no `file`.
+    pub(super) storage_error: Option<String>,
+    /// The saved changes that existed at the signature.
+    pub(super) earlier_files: Vec<PathBuf>,
     /// Whether this process or another may have made an attempt.
     pub(super) is_repeated: bool,
-    /// Whether the operator wants the change although trust was added since it was signed.
-    pub(super) is_confirmed: bool,
-    /// The trust that an attempt has found to be added. A later, stale read must not overrule it.
-    pub(super) added_trust: Option<String>,
+    /// The sequence of the trust that each robot has gained since the signature, unless the operator
+    /// has confirmed its removal. A later, stale read must not overrule it.
+    pub(super) added_trust: BTreeMap<RobotId, u64>,
+    /// The operator wants the change despite the trust that was added up to this sequence.
+    pub(super) confirmed_sequence: u64,
     /// See [`ChangeReport::reversed_entries`].
     pub(super) reversed_entries: Vec<String>,
     /// Whether the files stay after a final result other than success.
@@ -44,10 +51,14 @@ pub(super) struct DecisionAttempts {
     pub(super) result: AttemptResult,
     /// The error of the last attempt.
     pub(super) error: Option<String>,
-    pub(super) pending_file: Option<PathBuf>,
-    /// The former `pending_file`, once its deletion is known.
-    pub(super) deleted_file: Option<PathBuf>,
-    pub(super) storage_error: Option<String>,
+    /// Whether it only removes trust, so that it is sent only while the change's file exists.
+    pub(super) is_saved: bool,
+    /// Whether it waits for a confirmation.
+    pub(super) is_held: bool,
+    /// Whether it was signed after an attempt, and repeats or corrects entries of an earlier decision.
+    pub(super) is_follow_up: bool,
+    /// Whether a follow-up has the entries that its guard rejected.
+    pub(super) has_follow_up: bool,
     /// Whether its file was deleted before it was committed.
     pub(super) is_discarded: bool,
 }
@@ -71,9 +82,10 @@ impl SignedChange {
         Vec::from_iter(self.decisions.iter().map(SignedDecision::compute_digest))
     }
 
-    /// Lets [`Client::submit_change`] send the change although trust was added since it was signed.
+    /// Lets [`Client::submit_change`] send the change despite the added trust that its last report named.
     pub fn confirm_resend(&mut self) {
-        self.is_confirmed = true;
+        let sequences = std::mem::take(&mut self.added_trust).into_values();
+        self.confirmed_sequence = sequences.fold(self.confirmed_sequence, u64::max);
     }
 
     /// Makes [`Client::submit_change`] leave the files of a change that is not applied in full, because
@@ -82,51 +94,61 @@ impl SignedChange {
         self.keeps_failure = true;
     }
 
-    pub(super) fn create_context(&self) -> ChangeContext {
-        ChangeContext {
+    pub(super) fn create_intent(&self) -> Intent {
+        Intent {
             block_unknown_ids: self.plan.options.block_unknown_ids,
             not_applied: self.plan.not_applied.clone(),
-            baseline: self.baseline.clone(),
+            baseline: self.plan.baseline.clone(),
+            is_verified: self.plan.is_verified,
         }
     }
 
-    pub(super) fn from_pending_files(
-        files: &[(SignedDecision, PathBuf)],
-        context: ChangeContext,
-    ) -> Self {
-        let mut change = Self {
-            is_repeated: true,
-            baseline: context.baseline,
-            ..Self::default()
+    pub(super) fn from_file(path: PathBuf, SavedChange { decisions, intent }: SavedChange) -> Self {
+        let mut plan = ChangePlan {
+            not_applied: intent.not_applied,
+            baseline: intent.baseline,
+            is_verified: intent.is_verified,
+            ..ChangePlan::default()
         };
-        change.plan.options.block_unknown_ids = context.block_unknown_ids;
-        change.plan.not_applied = context.not_applied;
-        for (signed, path) in files {
-            change.decisions.push(signed.clone());
-            // The process that wrote the file may have sent the decision.
-            change.states.push(DecisionAttempts {
-                result: AttemptResult::Unknown,
-                pending_file: Some(path.clone()),
-                ..DecisionAttempts::default()
-            });
+        plan.options.block_unknown_ids = intent.block_unknown_ids;
+        // The process that wrote the file may have sent the decisions.
+        let state = DecisionAttempts {
+            result: AttemptResult::Unknown,
+            is_saved: true,
+            ..DecisionAttempts::default()
+        };
+        Self {
+            states: vec![state; decisions.len()],
+            decisions,
+            plan,
+            file: Some(path),
+            is_repeated: true,
+            ..Self::default()
         }
-        let is_verified = change
-            .list_entries()
-            .any(|(entry, _)| entry.action != RobotAction::Revoke);
-        change.plan.is_verified = is_verified;
-        change
+    }
+
+    /// Adds decisions that need no file, because whoever resends the saved ones derives them again.
+    pub(super) fn add_follow_ups(&mut self, decisions: Vec<SignedDecision>) {
+        let state = DecisionAttempts {
+            result: if self.is_repeated {
+                AttemptResult::Unknown
+            } else {
+                AttemptResult::NotSent
+            },
+            is_saved: true,
+            is_follow_up: true,
+            ..DecisionAttempts::default()
+        };
+        self.decisions.extend(decisions);
+        self.states.resize(self.decisions.len(), state);
+    }
+
+    pub(super) fn is_file_deleted(&self) -> bool {
+        self.file.as_deref().is_some_and(is_deleted)
     }
 
     pub(super) fn has_pending_decision(&self) -> bool {
         self.states.iter().any(DecisionAttempts::is_pending)
-    }
-
-    /// Returns the file whose deletion stops the corrections. It is deleted only if all files are.
-    pub(super) fn find_correction_file(&self) -> Option<PathBuf> {
-        (self.states.iter())
-            .filter_map(|state| state.pending_file.as_ref().or(state.deleted_file.as_ref()))
-            .min_by_key(|path| is_deleted(path))
-            .cloned()
     }
 
     pub(super) fn list_applied_entries(&self) -> Vec<AppliedEntry<'_>> {
@@ -186,11 +208,7 @@ impl SignedChange {
             .list_entries()
             .any(|(entry, _)| entry.action == RobotAction::Revoke);
         move |earlier, blocks_unknown_ids| {
-            let own = self.decisions.first().map(|signed| &signed.decision);
-            let Some(own) = own.filter(|own| own.created_at > earlier.decision.created_at) else {
-                return false;
-            };
-            let has_same_reason = own.reason == earlier.decision.reason;
+            let has_same_reason = self.decisions[0].decision.reason == earlier.decision.reason;
             let mut entries = earlier.decision.command.get_robot_changes().iter();
             entries.all(|entry| match actions.get(entry.robot_id.as_str()) {
                 // The revocation of an unknown ID has no effect.
@@ -212,7 +230,7 @@ impl SignedChange {
         let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
         if !plan.is_verified {
             for (entry, result) in self.list_entries() {
-                if is_unknown_id(&result) {
+                if result == not_enrolled {
                     plan.add_unapplied_id(
                         &entry.robot_id,
                         UnappliedCause::Unknown,
@@ -242,7 +260,7 @@ impl SignedChange {
                 .decisions
                 .iter()
                 .zip(&self.states)
-                .map(|(signed, state)| state.create_report(signed))
+                .map(|(signed, state)| self.create_decision_report(signed, state))
                 .collect(),
             ..ChangeReport::default()
         };
@@ -253,15 +271,11 @@ impl SignedChange {
             .filter(|unapplied| unapplied.cause == UnappliedCause::Ineligible)
             .map(|unapplied| unapplied.id.as_str())
             .collect();
-        let mut undisturbed_ids = HashSet::new();
+        let trust_added = EntryResult::from(&Outcome::Rejected(EntryError::TrustAdded));
         for (index, (entry, result)) in self.list_entries().enumerate() {
-            if let EntryResult::Applied { version } = result
-                && self.baseline.is_next_version(&entry.robot_id, version)
-            {
-                undisturbed_ids.insert(&entry.robot_id);
-            }
-            let is_corrected_later = entry.action == RobotAction::Revoke
+            let is_corrected_later = (entry.action == RobotAction::Revoke
                 && result == not_enrolled
+                || result == trust_added)
                 && index < last_indexes[&entry.robot_id];
             // Nothing replaces an entry that is pending, or was rejected for another cause.
             let is_replaced = replaced_ids.contains(entry.robot_id.as_str())
@@ -275,7 +289,13 @@ impl SignedChange {
         (report.not_applied, report.corrected_ids) = (plan.not_applied, plan.corrected_ids);
         report.not_applied.extend_from_slice(&self.undone_ids);
         // The preview describes a robot only if no other entry was applied to it in between.
-        plan.unchanged_ids.retain(|id| undisturbed_ids.contains(id));
+        if !plan.unchanged_ids.is_empty() {
+            let entries = self.list_applied_entries().into_iter();
+            let undisturbed = entries.filter(|entry| entry.follows_baseline(&plan.baseline));
+            let undisturbed_ids =
+                HashSet::<_>::from_iter(undisturbed.map(|entry| &entry.change.robot_id));
+            plan.unchanged_ids.retain(|id| undisturbed_ids.contains(id));
+        }
         report.unchanged_ids = plan.unchanged_ids;
         if report.applied_count > 0 {
             report.reversed_entries.clone_from(&self.reversed_entries);
@@ -291,19 +311,32 @@ impl SignedChange {
         }
         report
     }
+
+    fn create_decision_report(
+        &self,
+        signed: &SignedDecision,
+        state: &DecisionAttempts,
+    ) -> DecisionReport {
+        let file = self
+            .file
+            .as_ref()
+            .filter(|path| state.is_saved && !is_deleted(path));
+        DecisionReport {
+            digest: signed.compute_digest(),
+            sequence: match state.result {
+                AttemptResult::Acknowledged { sequence, .. } => Some(sequence),
+                _ => None,
+            },
+            error: state.error.clone(),
+            pending_file: file.map(|path| path.display().to_string()),
+            storage_error: self.storage_error.clone().filter(|_| state.is_saved),
+        }
+    }
 }
 
 impl DecisionAttempts {
     pub(super) fn is_pending(&self) -> bool {
         !self.is_discarded && matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
-    }
-
-    /// Records that `pending_file` is deleted, which discards the decision if `is_discarded`.
-    pub(super) fn record_file_deletion(&mut self, is_discarded: bool) {
-        if let Some(path) = self.pending_file.take() {
-            self.deleted_file = Some(path);
-            self.is_discarded |= is_discarded;
-        }
     }
 
     pub(super) fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {
@@ -334,35 +367,4 @@ impl DecisionAttempts {
                 .map_or(EntryResult::Unknown, EntryResult::from),
         }
     }
-
-    fn create_report(&self, signed: &SignedDecision) -> DecisionReport {
-        DecisionReport {
-            digest: signed.compute_digest(),
-            sequence: match self.result {
-                AttemptResult::Acknowledged { sequence, .. } => Some(sequence),
-                _ => None,
-            },
-            error: self.error.clone(),
-            pending_file: self
-                .pending_file
-                .as_ref()
-                .filter(|path| !is_deleted(path))
-                .map(|path| path.display().to_string()),
-            storage_error: self.storage_error.clone(),
-        }
-    }
-}
-
-/// Under rules version 1, the revocation of an unknown ID creates its first version.
-pub(super) fn is_unknown_id(result: &EntryResult) -> bool {
-    *result == EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled))
-        || *result == (EntryResult::Applied { version: 1 })
-}
-
-pub(super) fn only_removes_trust(signed: &SignedDecision) -> bool {
-    let entries = signed.decision.command.get_robot_changes();
-    !entries.is_empty()
-        && entries
-            .iter()
-            .all(|entry| entry.action.only_removes_trust())
 }

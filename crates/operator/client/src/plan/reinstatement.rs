@@ -6,8 +6,7 @@ use std::fmt;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::RobotId;
 use qlease_registry::{
-    DecisionDigest, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, RulesVersion,
-    split_reason,
+    DecisionDigest, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, split_reason,
 };
 use serde::Serialize;
 
@@ -27,6 +26,9 @@ pub struct RevocationSummary {
     pub sequence: u64,
     /// The log's time at the decision, in RFC 3339 form.
     pub created_at: String,
+    /// The author's clock reading, which the decisions of one change share.
+    #[serde(skip)]
+    pub signed_at: qlease_core::WallTime,
     /// The author's name.
     pub author: String,
     /// Who was signed in, if the author is a shared console.
@@ -80,9 +82,11 @@ impl Client {
         selector: &Selector,
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
-        let robot_revocations = self
-            .get_revocations_including(&robots, &selector.revoked_by)
-            .await?;
+        let robot_revocations = if selector.revoked_by.is_empty() {
+            self.get_revocations(&robots).await?
+        } else {
+            self.get_all_revocations(&robots).await?
+        };
         let lifted_digests = self
             .expand_to_changes(&selector.revoked_by, &robot_revocations)
             .await?;
@@ -108,7 +112,7 @@ impl Client {
             let changes: BTreeSet<_> = plan
                 .revocations
                 .iter()
-                .map(|summary| (&summary.created_at, &summary.author, &summary.reason))
+                .map(|summary| (summary.signed_at, &summary.author, &summary.reason))
                 .collect();
             if changes.len() + undescribed_count > 1 {
                 return Err(InputError::MixedRevocations(plan.revocations.clone()).into());
@@ -116,26 +120,20 @@ impl Client {
             return Ok(robots);
         }
 
-        let can_record_lift = self.get_rules_version().await? >= RulesVersion::V2;
         let mut reinstated_robots = Vec::new();
         for ((robot_id, record), revocations) in robots.into_iter().zip(robot_revocations) {
             let (lifted, others): (Vec<&Revocation>, Vec<_>) =
                 revocations.recorded.iter().partition(is_lifted);
-            let mut names: Vec<_> = others
+            let names: Vec<_> = others
                 .iter()
                 .map(|other| format!("decision {}", other.digest))
                 .collect();
-            if names.is_empty() && revocations.has_unrecorded {
-                names.push(
-                    "decisions that can only be lifted together; pass --all-revocations".into(),
-                );
-            }
             if names.is_empty() {
                 reinstated_robots.push((robot_id, record));
                 continue;
             }
             let message = format!("robot stays revoked by {}", names.join(" and "));
-            if !can_record_lift || lifted.is_empty() {
+            if lifted.is_empty() {
                 plan.add_unapplied_id(&robot_id, UnappliedCause::OtherRevocation, message);
                 continue;
             }
@@ -183,6 +181,7 @@ impl Client {
                         digest,
                         sequence,
                         created_at: "an unknown time".into(),
+                        signed_at: qlease_core::WallTime::ZERO,
                         author: "an unknown operator".into(),
                         person: None,
                         reason: format!("decision {sequence} precedes this cluster's log"),
@@ -194,6 +193,7 @@ impl Client {
                     digest,
                     sequence,
                     created_at: format_time(entry.get_time()),
+                    signed_at: entry.signed.decision.created_at,
                     author: entry.get_author_name().into(),
                     person: person.map(String::from),
                     reason: reason.into(),

@@ -3,7 +3,7 @@
 use qlease_client::inventory::{ExistingRobots, ImportPlan, plan_import};
 use qlease_client::{Selector, parse_labels};
 use qlease_fixtures::create_site;
-use qlease_registry::{Command, RobotAction, RobotChange, RobotStatus, RulesVersion};
+use qlease_registry::{Command, RobotAction, RobotChange, RobotStatus};
 
 use crate::csv::parse_text;
 use crate::mock_cluster::{MockCluster, apply_changes, hash_key};
@@ -162,13 +162,11 @@ fn a_row_is_not_active_by_default_if_an_ignored_column_says_otherwise() {
 
 #[tokio::test]
 async fn several_retired_rows_with_keys_leave_no_robot_active() {
-    for rules_version in [RulesVersion::V3, RulesVersion::LATEST] {
-        let cluster = MockCluster::with_rules_version(rules_version).await;
-        let rows = "a,north,dock,KEY_A,,retired\nb,north,dock,KEY_B,,retired\nc,,,,,retired";
-        import_rows(&cluster, rows, ExistingRobots::Reject).await;
-        let plan = import_rows(&cluster, rows, ExistingRobots::Reject).await;
-        assert_eq!(plan.unchanged_count, 3);
-    }
+    let cluster = MockCluster::start().await;
+    let rows = "a,north,dock,KEY_A,,retired\nb,north,dock,KEY_B,,retired\nc,,,,,retired";
+    import_rows(&cluster, rows, ExistingRobots::Reject).await;
+    let plan = import_rows(&cluster, rows, ExistingRobots::Reject).await;
+    assert_eq!(plan.unchanged_count, 3);
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ pub(crate) enum Behaviour {
     WithoutReceipts,
     /// Replaces the signatures of log entries by their hash.
     WithoutSignatures,
-    /// Supports only rules version 3, and stays at the genesis state.
+    /// Supports only rules version 4, and stays at the genesis state.
     EarlierRelease,
 }
 
@@ -49,7 +49,7 @@ pub(crate) struct ClusterState {
     pub(crate) request_counts: [usize; 7],
     /// The number of requests for audit log entries to each replica.
     pub(crate) log_request_counts: [usize; 7],
-    /// A decision that commits directly before the next submitted one.
+    /// A decision that commits directly before the next submitted removal.
     pub(crate) concurrent_decision: Option<SignedDecision>,
     keys: TestCluster,
     pub(crate) records: MemoryRecords,
@@ -133,10 +133,23 @@ impl MockCluster {
     pub(crate) async fn enrol_robot(&self, id: &str) {
         let action =
             create_enrol_action(hash_key(id), SiteId::from_name("north"), create_zones(&[0]));
-        self.client
-            .submit_command(create_robot_command(id, action), "")
-            .await
-            .unwrap();
+        self.commit_command(create_robot_command(id, action)).await;
+    }
+
+    /// Applies `command` without the client, which adds no trust under earlier rules.
+    pub(crate) fn apply_command(&self, command: Command) -> DecisionDigest {
+        let signed = self.client.sign_decision(command, "");
+        self.lock_state().apply_decision(&signed);
+        signed.compute_digest()
+    }
+
+    pub(crate) fn activate_rules(&self) {
+        let expected_version = self.lock_state().registry.get_configuration().version;
+        let change = ConfigurationChange::ActivateRules(RulesVersion::LATEST);
+        self.apply_command(Command::Configure {
+            expected_version,
+            change,
+        });
     }
 
     pub(crate) async fn revoke_robot(&self, id: &str) {
@@ -149,16 +162,20 @@ impl MockCluster {
     pub(crate) async fn rotate_keys(&self) {
         let expected_version = self.lock_state().register_next_keys();
         let change = ConfigurationChange::RotateAttestationKeys;
-        self.client
-            .submit_command(
-                Command::Configure {
-                    expected_version,
-                    change,
-                },
-                "",
-            )
-            .await
-            .unwrap();
+        self.commit_command(Command::Configure {
+            expected_version,
+            change,
+        })
+        .await;
+    }
+
+    /// Submits `command` through the client if the rules permit that.
+    async fn commit_command(&self, command: Command) {
+        if self.lock_state().registry.get_rules_version() < RulesVersion::LATEST {
+            self.apply_command(command);
+        } else {
+            self.client.submit_command(command, "").await.unwrap();
+        }
     }
 }
 
@@ -205,7 +222,9 @@ impl ClusterState {
             (Behaviour::Unavailable, _) => Response::Unavailable("recovering".into()),
             (Behaviour::Rejecting, _) => Response::Rejected(Rejection::RemovedOperator(*caller)),
             (_, Request::Submit(signed)) => {
-                if let Some(concurrent) = self.concurrent_decision.take() {
+                if signed.decision.command.removes_trust()
+                    && let Some(concurrent) = self.concurrent_decision.take()
+                {
                     self.apply_decision(&concurrent);
                 }
                 self.apply_decision(&signed);
@@ -327,7 +346,7 @@ impl ClusterState {
         if let (Behaviour::EarlierRelease, Response::Answer(answer)) = (behaviour, &mut response)
             && *query == Query::create_supported_rules_query()
         {
-            answer.result = QueryResult::RulesVersion(RulesVersion::V3);
+            answer.result = QueryResult::RulesVersion(RulesVersion::V4);
         }
         if let (Behaviour::Byzantine, Response::Answer(answer)) = (behaviour, &mut response) {
             answer.height = Height(u64::MAX);

@@ -8,7 +8,7 @@ use qlease_registry::{RobotAction, RobotChange, RobotStatus, RulesVersion};
 use crate::mock_cluster::Behaviour::*;
 use crate::mock_cluster::*;
 
-const RULES_VERSIONS: [RulesVersion; 2] = [RulesVersion::V1, RulesVersion::V2];
+const RULES_VERSIONS: [RulesVersion; 2] = [RulesVersion::V4, RulesVersion::LATEST];
 
 pub(crate) async fn start_fleet(rules_version: RulesVersion) -> MockCluster {
     let cluster = MockCluster::with_rules_version(rules_version).await;
@@ -123,7 +123,8 @@ async fn an_unknown_id_is_blocked_only_on_request() {
 
 #[tokio::test]
 async fn lifting_one_revocation_keeps_a_robot_that_another_one_covers_revoked() {
-    for rules_version in RULES_VERSIONS {
+    // Under rules version 1, only the log records the revocations.
+    for rules_version in [RulesVersion::V1, RulesVersion::LATEST] {
         let cluster = start_fleet(rules_version).await;
         let client = &cluster.client;
         let mut digests = Vec::new();
@@ -131,6 +132,7 @@ async fn lifting_one_revocation_keeps_a_robot_that_another_one_covers_revoked() 
             let report = apply_operation(client, select_ids(ids), RobotOperation::Revoke).await;
             digests.push(report.unwrap().decisions[0].digest);
         }
+        cluster.activate_rules();
         let result = apply_operation(
             client,
             select_ids("north-01 north-02"),
@@ -156,23 +158,11 @@ async fn lifting_one_revocation_keeps_a_robot_that_another_one_covers_revoked() 
         let causes = Vec::from_iter(report.not_applied.iter().map(|unapplied| unapplied.cause));
         assert_eq!(
             (report.state, report.still_revoked.len(), causes),
-            if rules_version >= RulesVersion::V2 {
-                (ChangeState::Acknowledged, 1, vec![])
-            } else {
-                (
-                    ChangeState::Rejected,
-                    0,
-                    vec![UnappliedCause::OtherRevocation],
-                )
-            }
+            (ChangeState::Acknowledged, 1, vec![])
         );
         assert_eq!(list_active_ids(&cluster), "Twin north-02 north-03 twin");
-        // Only rules version 2 records that the other revocation was lifted.
         lift_revocation(digests[0]).await.unwrap();
-        assert_eq!(
-            list_active_ids(&cluster).contains("north-01"),
-            rules_version == RulesVersion::V2
-        );
+        assert!(list_active_ids(&cluster).contains("north-01"));
     }
 }
 
@@ -259,7 +249,9 @@ async fn two_senders_of_a_pending_revocation_revoke_a_corrected_id_once() {
         robot_id: "NORTH-01".parse().unwrap(),
         action: RobotAction::Revoke,
     };
-    client.sign_change(client.plan_entries(vec![revocation]).await, "stolen key");
+    let mut plan = client.plan_entries(vec![revocation]).await;
+    plan.is_verified = false;
+    client.sign_change(plan, "stolen key");
 
     let mut reports = Vec::new();
     for mut change in [(); 2].map(|()| client.load_pending_changes().remove(0).unwrap()) {
@@ -299,7 +291,7 @@ async fn a_retirement_spares_a_robot_that_has_changed_since_the_preview() {
 
 #[tokio::test]
 async fn a_revoked_robot_can_be_retired_under_earlier_rules() {
-    let cluster = start_fleet(RulesVersion::V3).await;
+    let cluster = start_fleet(RulesVersion::V4).await;
     cluster.revoke_robot("north-01").await;
     let report = apply_operation(
         &cluster.client,
@@ -308,18 +300,4 @@ async fn a_revoked_robot_can_be_retired_under_earlier_rules() {
     )
     .await;
     assert_eq!(report.unwrap().state, ChangeState::Acknowledged);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known bug export-forgets-retired-keys")]
-async fn export_knows_the_retired_keys_before_rules_version_4() {
-    let cluster = start_fleet(RulesVersion::V3).await;
-    let directory = tempfile::tempdir().unwrap();
-    let client = connect_with_pending_directory(&cluster, directory.path());
-    let (robots, retired_keys) = client.read_full_inventory().await.unwrap();
-    assert!(!robots.is_empty());
-    assert!(
-        retired_keys.is_some(),
-        "known bug export-forgets-retired-keys: the keys are unknown"
-    );
 }

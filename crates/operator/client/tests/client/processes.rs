@@ -104,7 +104,8 @@ async fn no_sequence_of_processes_reports_a_false_success_or_loses_a_saved_revoc
         "OtherCluster",
         "Rejected",
     ];
-    let mut expected = BTreeSet::from(["console: Discarded", "reversal"].map(String::from));
+    let mut expected =
+        BTreeSet::from(["console: Discarded", "unseen reinstatement"].map(String::from));
     for process in ["command", "console"] {
         expected.extend(states.map(|state| format!("{process}: {state}")));
     }
@@ -292,13 +293,9 @@ impl Model {
             was_committed || !is_committed || !revocation.is_outdated,
             "{revocation:?}"
         );
-        if is_committed && !was_committed && revocation.is_followed_by_reinstatement {
-            assert_eq!(
-                report.reversed_entries.len(),
-                1,
-                "{revocation:?} {report:?}"
-            );
-            self.covered_cases.insert("reversal".into());
+        if !was_committed && revocation.is_followed_by_reinstatement {
+            assert!(!is_committed, "{revocation:?} {report:?}");
+            self.covered_cases.insert("unseen reinstatement".into());
         }
         assert!(!is_in_force || self.get_status(revocation.robot_id) == RobotStatus::Revoked);
         assert_eq!(

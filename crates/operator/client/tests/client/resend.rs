@@ -1,11 +1,14 @@
-//! Random sequences of sent, unsent, interrupted, resent and lifted changes, checked against the
-//! replicas' registry and a model of the operator's intent.
+//! Random sequences of submissions, resends, discards, restarts, outages, recoveries and concurrent
+//! decisions, checked against the replicas' registry and a model of the operator's intent.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_client::*;
 use qlease_core::ZoneId;
-use qlease_registry::{DecisionDigest, RobotRecord, RobotStatus, RulesVersion};
+use qlease_fixtures::create_robot_command;
+use qlease_registry::{
+    DecisionDigest, RobotAction, RobotRecord, RobotStatus, RulesVersion, find_log_entry,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
@@ -14,8 +17,8 @@ use crate::mock_cluster::Behaviour::*;
 use crate::mock_cluster::*;
 use crate::plan::*;
 
-const SEED_COUNT: u64 = 24;
-const STEP_COUNT: usize = 40;
+const SEED_COUNT: u64 = 32;
+const STEP_COUNT: usize = 60;
 const ROBOT_IDS: [&str; 3] = ["north-01", "north-02", "north-03"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,9 +55,10 @@ struct History {
 }
 
 #[tokio::test]
-async fn any_sequence_of_sent_unsent_interrupted_resent_and_lifted_changes_reports_the_true_state()
-{
+async fn no_order_of_submit_resend_discard_restart_and_recovery_reports_a_false_result() {
     let mut covered_cases = BTreeSet::new();
+    let recovered =
+        MockCluster::with_keys(qlease_fixtures::TestCluster::new(2), RulesVersion::LATEST).await;
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
         let mut history = History {
@@ -70,19 +74,27 @@ async fn any_sequence_of_sent_unsent_interrupted_resent_and_lifted_changes_repor
             history.step += 1;
             // Each step is a new process with the operator's pending directory.
             let client = connect_with_pending_directory(&history.cluster, history.directory.path());
-            match history.random.random_range(0..10) {
+            match history.random.random_range(0..14) {
                 0..3 => history.remove_trust(&client).await,
                 3..5 => history.add_trust(&client).await,
                 5..7 => history.lift_change(&client).await,
+                7 => history.discard_change(&client).await,
+                8 => history.resend_during_outage(&client).await,
+                9 => history.resend_after_recovery(&recovered).await,
                 _ => history.resend_change(&client).await,
             }
         }
         covered_cases = history.covered_cases;
     }
     let expected = [
+        "concurrent",
         "confirmed",
+        "discarded",
         "held",
         "lifted whole",
+        "other cluster",
+        "outage",
+        "partly held",
         "resent",
         "superseded",
         "undone",
@@ -194,31 +206,134 @@ impl History {
         }
     }
 
-    async fn resend_change(&mut self, client: &Client) {
+    /// Loads one of the saved changes, and returns it with the index of its removal.
+    fn choose_change(&mut self, client: &Client) -> Option<(SignedChange, usize)> {
         let mut changes = client.load_pending_changes();
-        if changes.is_empty() {
-            return;
-        }
-        let mut change = changes
-            .remove(self.random.random_range(0..changes.len()))
-            .unwrap();
+        let index = self.random.random_range(0..changes.len().max(1));
+        let change = changes.drain(..).nth(index)?.unwrap();
         let index = self.find_removal_index(change.compute_digests()[0]);
+        Some((change, index))
+    }
+
+    /// Discards a change that another process has loaded and then tries to send.
+    async fn discard_change(&mut self, client: &Client) {
+        let Some((mut change, index)) = self.choose_change(client) else {
+            return;
+        };
+        client.discard_change(&mut change.clone()).unwrap();
+        let records = ROBOT_IDS.map(|id| self.get_record(id));
+        let report = client.submit_change(&mut change, |_, _| ()).await;
+        let removal = &mut self.removals[index];
+        removal.digests.extend(change.compute_digests());
+        let removal = &self.removals[index];
+        assert_eq!(ROBOT_IDS.map(|id| self.get_record(id)), records);
+        assert!(!list_pending_digests(client).contains(&removal.digest));
+        let is_in_force = removal
+            .robot_ids
+            .iter()
+            .all(|id| self.is_in_force(id, removal));
+        assert!(
+            is_in_force || report.state != ChangeState::Acknowledged,
+            "{report:?}"
+        );
+        self.covered_cases
+            .extend((report.state == ChangeState::Discarded).then_some("discarded"));
+    }
+
+    async fn resend_during_outage(&mut self, client: &Client) {
+        let Some((mut change, index)) = self.choose_change(client) else {
+            return;
+        };
+        self.cluster.lock_state().behaviours.fill(Unavailable);
+        let client = client.with_timeout(SHORT_TIMEOUT / 50);
+        let report = client.submit_change(&mut change, |_, _| ()).await;
+        self.cluster.lock_state().behaviours.fill(Correct);
+        assert_eq!(report.state, ChangeState::OutcomeUnknown);
+        assert!(list_pending_digests(&client).contains(&self.removals[index].digest));
+        self.covered_cases.insert("outage");
+    }
+
+    /// A recovery gives the cluster another ID.
+    async fn resend_after_recovery(&mut self, recovered: &MockCluster) {
+        let client = connect_with_pending_directory(recovered, self.directory.path());
+        let Some((mut change, index)) = self.choose_change(&client) else {
+            return;
+        };
+        let report = client.submit_change(&mut change, |_, _| ()).await;
+        assert_eq!(
+            (report.state, recovered.lock_state().submission_count),
+            (ChangeState::OtherCluster, 0)
+        );
+        assert!(list_pending_digests(&client).contains(&self.removals[index].digest));
+        self.covered_cases.insert("other cluster");
+    }
+
+    /// Makes a reinstatement commit between the next resend's check of `robot_id` and its removal.
+    fn add_concurrent_reinstatement(&mut self, client: &Client, robot_id: &str) {
+        let expected_version = self.get_record(robot_id).version;
+        let command = create_robot_command(robot_id, RobotAction::Reinstate { expected_version });
+        self.cluster.lock_state().concurrent_decision = Some(client.sign_decision(command, ""));
+        self.trust_steps.insert(robot_id.into(), self.step);
+        self.covered_cases.insert("concurrent");
+    }
+
+    async fn resend_change(&mut self, client: &Client) {
+        let Some((mut change, index)) = self.choose_change(client) else {
+            return;
+        };
         let removal = self.removals[index].clone();
-        let has_added_trust = |id: &&str| self.trust_steps.get(*id) > Some(&removal.step);
-        if !removal.uncommitted_ids.is_empty() && removal.robot_ids.iter().any(has_added_trust) {
-            let trusted_ids =
-                Vec::from_iter(removal.robot_ids.iter().copied().filter(has_added_trust));
-            let records = Vec::from_iter(trusted_ids.iter().map(|id| self.get_record(id)));
+        let has_added_trust =
+            |history: &Self, id: &str| history.trust_steps.get(id) > Some(&removal.step);
+        if let Some(robot_id) = removal.uncommitted_ids.last()
+            && !has_added_trust(self, robot_id)
+            && self.get_record(robot_id).status == RobotStatus::Revoked
+            && removal.kind == RemovalKind::Revoke
+            && change.decisions[0]
+                .decision
+                .command
+                .get_robot_changes()
+                .iter()
+                .all(|entry| removal.uncommitted_ids.contains(&entry.robot_id.as_str()))
+            && self.random.random()
+        {
+            self.add_concurrent_reinstatement(client, robot_id);
+        }
+        let (trusted_ids, other_ids): (Vec<_>, Vec<_>) =
+            (removal.uncommitted_ids.iter().copied()).partition(|id| has_added_trust(self, id));
+        if !trusted_ids.is_empty() {
             let report = client.submit_change(&mut change, |_, _| ()).await;
+            self.removals[index]
+                .digests
+                .extend(change.compute_digests());
+            self.removals[index]
+                .uncommitted_ids
+                .clone_from(&trusted_ids);
+            let removal = &self.removals[index];
             assert_eq!(
-                (report.state, report.effective_at),
-                (ChangeState::NeedsConfirmation, None),
+                report.state,
+                ChangeState::NeedsConfirmation,
+                "{removal:?} {report:?}"
+            );
+            assert!(
+                trusted_ids
+                    .iter()
+                    .all(|id| !self.has_applied_entry(id, removal)),
                 "{removal:?}"
             );
-            assert!(trusted_ids.iter().map(|id| self.get_record(id)).eq(records));
+            assert!(
+                other_ids.iter().all(|id| self.is_in_force(id, removal)),
+                "{removal:?}"
+            );
+            assert_eq!(report.effective_at.is_some(), report.applied_count > 0);
             assert!(list_pending_digests(client).contains(&removal.digest));
-            self.covered_cases.insert("held");
-            if self.random.random() {
+            self.covered_cases.insert(if other_ids.is_empty() {
+                "held"
+            } else {
+                "partly held"
+            });
+            // A retirement of a revoked robot names a version, so no confirmation can apply it.
+            let action = &change.decisions[0].decision.command.get_robot_changes()[0].action;
+            if self.random.random() || action.get_expected_version().is_some() {
                 return;
             }
             change.confirm_resend();
@@ -226,6 +341,20 @@ impl History {
         }
         self.check_submission(client, &mut change, index).await;
         self.covered_cases.insert("resent");
+    }
+
+    /// Returns whether the log has an applied entry of `removal` for `robot_id`.
+    fn has_applied_entry(&self, robot_id: &str, removal: &Removal) -> bool {
+        let state = self.cluster.lock_state();
+        let mut entries =
+            (1..).map_while(|sequence| find_log_entry(&state.records, sequence).unwrap());
+        entries.any(|entry| {
+            let changes = entry.signed.decision.command.get_robot_changes().iter();
+            removal.digests.contains(&entry.record.digest)
+                && (changes.zip(&entry.record.outcomes)).any(|(change, outcome)| {
+                    change.robot_id.as_str() == robot_id && outcome.is_applied()
+                })
+        })
     }
 
     /// Submits `change`, and checks its report and each pending file that it deletes.
@@ -238,6 +367,12 @@ impl History {
         let removal = self.removals[index].clone();
         self.removals[index].uncommitted_ids.clear();
 
+        // The retirement of a revoked robot is rejected if that has changed in any way.
+        if removal.kind == RemovalKind::Retire && report.rejected_count > 0 {
+            assert!(!self.has_applied_entry(removal.robot_ids[0], &removal));
+            assert_eq!(report.state, ChangeState::Rejected);
+            return;
+        }
         let mut applied_ids = Vec::new();
         for robot_id in removal.robot_ids.iter().copied() {
             let is_applied = report.entries.iter().any(|entry| {

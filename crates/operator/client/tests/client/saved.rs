@@ -4,9 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use qlease_client::*;
-use qlease_fixtures::create_site;
+use qlease_fixtures::{create_robot_command, create_site};
 use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
-use qlease_registry::{Command, RobotAction, RobotChange, RobotStatus, RulesVersion};
+use qlease_registry::{Command, RobotAction, RobotStatus, RulesVersion};
 
 use crate::mock_cluster::Behaviour::*;
 use crate::mock_cluster::*;
@@ -89,7 +89,7 @@ async fn a_resend_blocks_unknown_ids_even_after_a_repetition_that_did_not() {
     let report = resend_change(&cluster, directory.path()).await;
     assert_eq!(report.state, ChangeState::Acknowledged);
     assert_eq!(get_status(&cluster, "new"), Some(RobotStatus::Revoked));
-    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    assert!(client.load_pending_changes().is_empty());
 }
 
 #[tokio::test]
@@ -120,34 +120,42 @@ async fn a_resend_names_the_ids_that_the_preview_left_out() {
     }
 }
 
+/// Plans the revocation of `ids` while no replica answers.
+async fn plan_offline(cluster: &MockCluster, ids: &str) -> ChangePlan {
+    let mut plan = plan_without_quorum(cluster, ids, PlanOptions::default()).await;
+    plan.baseline = Baseline::default();
+    plan
+}
+
 #[tokio::test]
-async fn an_unseen_reinstatement_holds_a_revocation_or_is_named_in_its_report() {
-    for (ids, observer, expected) in [
-        ("twin", "none", ChangeState::NeedsConfirmation),
-        ("twin", "reinstatement", ChangeState::Acknowledged),
-        ("twin", "log read", ChangeState::Acknowledged),
-        ("twin, north-01", "none", ChangeState::Acknowledged),
+async fn only_a_reinstatement_that_the_operator_has_not_seen_holds_a_revocation() {
+    for (observer, expected, expected_ids) in [
         (
-            "twin, north-01",
-            "earlier log read",
+            "none",
             ChangeState::NeedsConfirmation,
+            "Twin north-02 north-03 twin",
         ),
         (
-            "twin, north-01",
-            "expired log read",
+            "earlier log read",
+            ChangeState::NeedsConfirmation,
+            "Twin north-02 north-03 twin",
+        ),
+        (
+            "reinstatement",
             ChangeState::Acknowledged,
+            "Twin north-02 north-03",
+        ),
+        (
+            "log read",
+            ChangeState::Acknowledged,
+            "Twin north-02 north-03",
         ),
     ] {
         let cluster = start_fleet(RulesVersion::LATEST).await;
         let directory = tempfile::tempdir().unwrap();
         let connect = || connect_with_pending_directory(&cluster, directory.path());
-        if matches!(observer, "earlier log read" | "expired log read") {
-            let sequence = connect().get_log_head().await.unwrap().sequence;
-            if observer == "expired log read" {
-                let name = format!("{}.sequence", cluster.client.get_trust_bundle().cluster);
-                let position = qlease_core::codec::encode(&(sequence, 0_u64));
-                fs::write(directory.path().join(name), position).unwrap();
-            }
+        if observer == "earlier log read" {
+            connect().get_log_head().await.unwrap();
         }
         let client = if observer == "reinstatement" {
             connect()
@@ -162,25 +170,20 @@ async fn an_unseen_reinstatement_holds_a_revocation_or_is_named_in_its_report() 
         if observer == "log read" {
             connect().get_log_head().await.unwrap();
         }
-        let plan = plan_without_quorum(&cluster, ids, PlanOptions::default()).await;
-        connect().sign_change(plan, "stolen");
+        connect().sign_change(plan_offline(&cluster, "twin, north-01").await, "stolen");
         let report = resend_change(&cluster, directory.path()).await;
-        assert_eq!(report.state, expected, "{ids}, observer: {observer}");
-        let is_reversed = ids != "twin" && expected == ChangeState::Acknowledged;
-        assert_eq!(report.reversed_entries.len(), usize::from(is_reversed));
         assert_eq!(
-            report
-                .reversed_entries
-                .concat()
-                .contains("`reinstate` to twin"),
-            is_reversed
+            (report.state, &*list_active_ids(&cluster)),
+            (expected, expected_ids),
+            "{observer}"
         );
+        assert!(report.reversed_entries.is_empty() && report.effective_at.is_some());
     }
 }
 
 #[tokio::test]
-async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_any_retirement() {
-    for (operation, has_versions, expected) in [
+async fn without_any_baseline_an_admission_holds_only_a_retirement() {
+    for (operation, is_order_known, expected) in [
         (RobotOperation::Revoke, false, ChangeState::Acknowledged),
         (RobotOperation::Revoke, true, ChangeState::NeedsConfirmation),
         (
@@ -193,7 +196,9 @@ async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_an
         let cluster = start_fleet(RulesVersion::LATEST).await;
         let directory = tempfile::tempdir().unwrap();
         let mut plan = plan_with_quorum(&cluster.client, "twin", operation).await;
-        plan.robots.retain(|_| has_versions);
+        if !is_order_known {
+            plan.baseline = Baseline::default();
+        }
         let zones = vec!["lift".to_owned()];
         apply_operation(
             &cluster.client,
@@ -209,68 +214,102 @@ async fn an_admission_with_an_earlier_timestamp_holds_a_previewed_removal_and_an
     }
 }
 
-#[tokio::test]
-async fn the_search_for_a_reversed_entry_ends_after_three_bulk_removals() {
-    for (other_count, removal_count, expected) in [
-        (0, 4, "`reinstate` to twin"),
-        (100, 2, "`reinstate` to twin"),
-        (100, 3, "which was not read"),
-    ] {
-        let cluster = start_fleet(RulesVersion::LATEST).await;
-        let (client, directory) = (&cluster.client, tempfile::tempdir().unwrap());
-        for operation in [RobotOperation::Revoke, RobotOperation::Reinstate] {
-            apply_operation(client, select_ids("twin"), operation)
-                .await
-                .unwrap();
-        }
-        let ids = (0..other_count).map(|index| format!("other-{index}"));
-        let changes = Vec::from_iter(ids.chain(["twin".into()]).map(|id| RobotChange {
-            robot_id: id.parse().unwrap(),
-            action: RobotAction::Block,
-        }));
-        for _ in 0..removal_count {
-            client.change_robots(changes.clone(), "").await.unwrap();
-        }
-        let plan = plan_without_quorum(&cluster, "twin, north-01", PlanOptions::default()).await;
-        connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
-        let report = resend_change(&cluster, directory.path()).await;
-        let [entry] = report.reversed_entries.try_into().unwrap();
-        assert!(entry.contains(expected), "{entry}");
-    }
-}
-
-/// Resends a revocation of `twin`, which is reinstated between the resend's check and its commit.
-async fn resend_during_reinstatement(has_versions: bool) -> ChangeReport {
-    let cluster = start_fleet(RulesVersion::LATEST).await;
-    let directory = tempfile::tempdir().unwrap();
-    let mut plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await;
-    plan.robots.retain(|_| has_versions);
-    connect_with_pending_directory(&cluster, directory.path()).sign_change(plan, "stolen");
+/// Saves a revocation of `twin`, revokes that robot, and returns its signed reinstatement.
+async fn save_revocation(
+    cluster: &MockCluster,
+    directory: &Path,
+) -> qlease_registry::SignedDecision {
+    let plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Revoke).await;
+    connect_with_pending_directory(cluster, directory).sign_change(plan, "stolen");
     cluster.revoke_robot("twin").await;
     let plan = plan_with_quorum(&cluster.client, "twin", RobotOperation::Reinstate).await;
-    let reinstatement = cluster.client.sign_change(plan, "").decisions.remove(0);
-    cluster.lock_state().concurrent_decision = Some(reinstatement);
-    resend_change(&cluster, directory.path()).await
+    cluster.client.sign_change(plan, "").decisions.remove(0)
 }
 
 #[tokio::test]
-async fn a_resend_names_a_concurrent_reinstatement_that_it_reverses() {
-    for has_versions in [false, true] {
-        let report = resend_during_reinstatement(has_versions).await;
-        assert_eq!(report.state, ChangeState::Acknowledged);
-        let [entry] = report.reversed_entries.try_into().unwrap();
-        assert!(entry.contains("`reinstate` to twin"), "{entry}");
+async fn a_resend_asks_before_it_reverses_a_concurrent_reinstatement() {
+    let cluster = start_fleet(RulesVersion::LATEST).await;
+    let directory = tempfile::tempdir().unwrap();
+    let reinstatement = save_revocation(&cluster, directory.path()).await;
+    cluster.lock_state().concurrent_decision = Some(reinstatement);
+    let report = resend_change(&cluster, directory.path()).await;
+    assert_eq!(report.state, ChangeState::NeedsConfirmation);
+    assert_eq!(get_status(&cluster, "twin"), Some(RobotStatus::Active));
+}
+
+#[tokio::test]
+async fn a_reinstatement_under_earlier_rules_holds_a_resend_behind_any_number_of_changes() {
+    for is_activated in [false, true] {
+        let cluster = start_fleet(RulesVersion::V4).await;
+        let directory = tempfile::tempdir().unwrap();
+        let reinstatement = save_revocation(&cluster, directory.path()).await;
+        cluster.lock_state().apply_decision(&reinstatement);
+        for _ in 0..20 {
+            cluster.revoke_robot("twin").await;
+        }
+        if is_activated {
+            cluster.activate_rules();
+            cluster.revoke_robot("twin").await;
+        }
+        let report = resend_change(&cluster, directory.path()).await;
+        assert_eq!(report.state, ChangeState::NeedsConfirmation);
+        assert!(
+            report.decisions[0]
+                .error
+                .as_ref()
+                .unwrap()
+                .contains("`reinstate` to twin")
+        );
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug resend-reverses-concurrent-reinstatement")]
-async fn a_resend_asks_before_it_reverses_a_concurrent_reinstatement() {
-    assert_eq!(
-        resend_during_reinstatement(true).await.state,
-        ChangeState::NeedsConfirmation,
-        "known bug resend-reverses-concurrent-reinstatement"
+async fn the_files_of_release_0_4_become_one_file_with_the_same_meaning() {
+    let cluster = start_fleet(RulesVersion::V4).await;
+    let directory = tempfile::tempdir().unwrap();
+    let reinstate_robot = async |id| {
+        cluster.revoke_robot(id).await;
+        cluster.apply_command(create_robot_command(
+            id,
+            RobotAction::Reinstate {
+                expected_version: 2,
+            },
+        ));
+    };
+    reinstate_robot("north-01").await;
+    let mut decision = cluster
+        .client
+        .sign_decision(Command::ChangeRobots(Vec::new()), "stolen")
+        .decision;
+    for id in ["north-01", "north-02"] {
+        decision.command = create_robot_command(id, RobotAction::Revoke);
+        let signed = decision.clone().sign(&cluster.options.signing_key);
+        let name = format!("{}.decision", signed.compute_digest());
+        fs::write(
+            directory.path().join(name),
+            qlease_core::codec::encode(&signed),
+        )
+        .unwrap();
+    }
+    let identity = (decision.created_at, decision.author, "stolen");
+    let name = format!(
+        "{}.context",
+        qlease_core::Digest::compute("qlease/change-identity", &identity)
     );
+    let context = r#"{"block_unknown_ids":false,"not_applied":[{"id":"n#4","cause":"invalid","message":"","suggestions":[]}],
+        "baseline":{"versions":{"north-01":3,"north-02":1},"known_sequence":0,"is_sequence_recent":false}}"#;
+    fs::write(directory.path().join(name), context).unwrap();
+    reinstate_robot("north-02").await;
+    cluster.activate_rules();
+
+    connect_with_pending_directory(&cluster, directory.path()).load_pending_changes();
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    let report = resend_change(&cluster, directory.path()).await;
+    assert_eq!(
+        (report.state, &*report.not_applied[0].id),
+        (ChangeState::NeedsConfirmation, "n#4")
+    );
+    assert_eq!(list_active_ids(&cluster), "Twin north-02 north-03 twin");
 }
 
 #[tokio::test]
@@ -333,6 +372,26 @@ async fn a_lifted_revocation_is_not_taken_for_one_of_the_unrecorded_ones() {
         let status = client.get_decision_status(digest).await.unwrap();
         assert_eq!(status.undone.len(), expected_count);
     }
+    let selector = Selector {
+        revoked_by: vec![unrecorded_digest],
+        ..Selector::default()
+    };
+    let report = apply_operation(client, selector, RobotOperation::Reinstate)
+        .await
+        .unwrap();
+    assert_eq!(
+        (report.state, report.still_revoked.len()),
+        (ChangeState::Acknowledged, 1)
+    );
+    assert_eq!(
+        client
+            .get_decision_status(unrecorded_digest)
+            .await
+            .unwrap()
+            .undone
+            .len(),
+        1
+    );
 }
 
 #[tokio::test]

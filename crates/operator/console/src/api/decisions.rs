@@ -120,7 +120,7 @@ pub(super) async fn get_decision(state: SharedState, Path(text): Path<String>) -
         .list_operations(|operation| operation.has_unaccepted_decision(digest));
     if let Some(operation) = operations.first() {
         let message = match operation.state {
-            OperationState::NotSent => {
+            OperationState::Reported(qlease_client::ChangeState::NotSent) => {
                 "Not sent: no replica has received the decision from this console."
             }
             _ => "Refused: the replicas did not accept the decision, and it changed nothing.",

@@ -26,9 +26,16 @@ pub(super) struct Overview {
     sites: Vec<SiteOverview>,
     pending_operations: Vec<PendingOperation>,
     pending_errors: Vec<String>,
+    unread_operations: Vec<UnreadOperation>,
     feed_warnings: Vec<String>,
     cloned_robots: Vec<RobotId>,
     disks: Vec<DiskOverview>,
+}
+
+#[derive(Serialize)]
+struct UnreadOperation {
+    id: String,
+    message: String,
 }
 
 #[derive(Serialize)]
@@ -119,6 +126,17 @@ pub(super) async fn get_overview(
         sites_time_ms,
         sites: sites.collect(),
         pending_operations: pending_operations.collect(),
+        unread_operations: (state
+            .operations
+            .list_operations(|operation| operation.describe_unread_result().is_some())
+            .into_iter())
+        .filter_map(|operation| {
+            Some(UnreadOperation {
+                message: operation.describe_unread_result()?,
+                id: operation.id,
+            })
+        })
+        .collect(),
         pending_errors: state.pending_errors.borrow().clone(),
         cloned_robots: cloned_robots.map(|(id, _)| id.clone()).collect(),
         disks: Vec::from_iter(state.disks.borrow().iter().map(|forecast| DiskOverview {

@@ -72,6 +72,10 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/operations", post(operations::create_operation))
         .route("/operations/{id}", get(operations::get_operation))
         .route(
+            "/operations/{id}/dismiss",
+            post(operations::dismiss_operation),
+        )
+        .route(
             "/operations/{id}/submit",
             post(operations::submit_operation),
         )

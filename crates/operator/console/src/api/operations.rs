@@ -3,7 +3,8 @@
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use qlease_client::{
-    ClientError, InputError, PlanOptions, RevocationSummary, RobotOperation, RobotView, Selector,
+    ChangeState, ClientError, InputError, PlanOptions, RevocationSummary, RobotOperation,
+    RobotView, Selector,
 };
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotStatus, encode_reason};
@@ -169,23 +170,29 @@ pub(super) async fn submit_operation(
         operation.add_undone_ids(undone_ids);
     }
     let status = match operation.state {
-        OperationState::Acknowledged | OperationState::Effective => StatusCode::OK,
-        OperationState::Rejected
-        | OperationState::Refused
-        | OperationState::NeedsConfirmation
-        | OperationState::Discarded
-        | OperationState::OtherCluster
-        | OperationState::Unverifiable => StatusCode::CONFLICT,
+        OperationState::Reported(ChangeState::Acknowledged) | OperationState::Effective => {
+            StatusCode::OK
+        }
+        OperationState::Reported(ChangeState::NotSent) => StatusCode::SERVICE_UNAVAILABLE,
+        OperationState::Reported(state) if !state.is_pending() => StatusCode::CONFLICT,
         OperationState::Replaced => return Err(ApiError::ReplacedPreview),
-        OperationState::NotSent => StatusCode::SERVICE_UNAVAILABLE,
-        OperationState::OutcomeUnknown
-        | OperationState::Previewed
-        | OperationState::Sending
-        | OperationState::Submitted
-        | OperationState::Committed => StatusCode::GATEWAY_TIMEOUT,
+        _ => StatusCode::GATEWAY_TIMEOUT,
     };
     sender.send_modify(|operation| operation.is_success_reported |= status == StatusCode::OK);
     Ok((status, Json(operation)))
+}
+
+/// Ends the alert of a saved change whose result is final.
+pub(super) async fn dismiss_operation(
+    state: SharedState,
+    Path(id): Path<String>,
+) -> ApiResult<Operation> {
+    let operation = state.operations.find_operation(&id)?.borrow().clone();
+    if operation.describe_unread_result().is_some() {
+        crate::operation::dismiss_operation(&operation, &state.client)
+            .map_err(ClientError::from)?;
+    }
+    Ok(Json(operation))
 }
 
 /// Replaces the message that names options of the command line.

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use qlease_client::{ChangeReport, ChangeState, Client, EntryResult, Progress, SignedChange};
+use qlease_config::ConfigError;
 use qlease_registry::{DecisionDigest, SignedDecision};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -108,6 +109,16 @@ pub(crate) async fn resend_kept_changes(
     }
 }
 
+/// Deletes the saved change of `operation`, once an operator has seen its final result.
+pub(crate) fn dismiss_operation(operation: &Operation, client: &Client) -> Result<(), ConfigError> {
+    for mut change in client.load_pending_changes().into_iter().flatten() {
+        if operation.digests.contains(&change.compute_digests()[0]) {
+            client.discard_change(&mut change)?;
+        }
+    }
+    Ok(())
+}
+
 /// Describes a change that the console cannot finish without an operator.
 fn describe_held_change(
     operation: &Operation,
@@ -127,24 +138,17 @@ fn describe_held_change(
     let digest = digests.find(|digest| kept_digests.contains(digest))?;
     let cause = describe_failure(report);
     match report.state {
-        ChangeState::Acknowledged | ChangeState::NotSent | ChangeState::OutcomeUnknown => None,
         ChangeState::NeedsConfirmation => Some(format!(
             "{cause}. If it is still wanted, make the change again with the same reason or run \
              `qlease decision resend {digest}`. Otherwise run `qlease decision discard {digest}`."
         )),
         ChangeState::OtherCluster => Some(format!("{cause}.")),
-        ChangeState::Rejected
-        | ChangeState::Refused
-        | ChangeState::Discarded
-        | ChangeState::Unverifiable => Some(format!(
-            "{cause}. Make the change again where it is still needed. \
-             `qlease decision resend {digest}` shows the whole result and ends this alert."
-        )),
+        _ => None,
     }
 }
 
 /// Returns the first error of a decision, or else the first IDs that were not applied.
-fn describe_failure(report: &ChangeReport) -> String {
+pub(super) fn describe_failure(report: &ChangeReport) -> String {
     let mut decisions = report.decisions.iter();
     if let Some(error) = decisions.find_map(|decision| decision.error.clone()) {
         return error;
@@ -184,13 +188,13 @@ async fn submit_until_final(
         let is_committed = steps.values().all(|step| *step >= Progress::Committed);
         operation.send_modify(|operation| match operation.state {
             _ if is_committed => operation.state = OperationState::Committed,
-            OperationState::OutcomeUnknown => {}
+            OperationState::Reported(ChangeState::OutcomeUnknown) => {}
             _ => operation.state = OperationState::Submitted,
         });
     };
     let report = loop {
         let report = Arc::new(client.submit_change(&mut signed, &record_progress).await);
-        let state = report.state.into();
+        let state = OperationState::Reported(report.state);
         // A change that adds trust must not take effect long after it was reported as not sent.
         let is_resending = report.state == ChangeState::OutcomeUnknown
             || report.state == ChangeState::NotSent && removes_trust;

@@ -131,7 +131,10 @@ mod tests {
             .map(|_| table.add_operation(create_preview()).unwrap())
             .collect();
         senders[0].send_modify(|operation| {
-            (operation.state, operation.is_resending) = (OperationState::NotSent, true)
+            (operation.state, operation.is_resending) = (
+                OperationState::Reported(qlease_client::ChangeState::NotSent),
+                true,
+            )
         });
         senders[2].send_modify(|operation| operation.state = OperationState::Effective);
         assert!(matches!(

@@ -5,7 +5,9 @@ use qlease_core::{RobotId, SiteId};
 
 use super::answer::create_range_after;
 use crate::limits::SCANNED_ROBOT_COUNT_MAX;
-use crate::{Labels, QueryResult, Registry, RobotDetails, RobotStatus, SiteRelation};
+use crate::{
+    Labels, QueryResult, Registry, RobotDetails, RobotFacts, RobotRecord, RobotStatus, SiteRelation,
+};
 
 /// A full page from each of seven replicas takes about 2 s at 0.5 Mbit/s, and delays other reads so long.
 const PAGE_ROW_COUNT_MAX: usize = 200;
@@ -30,8 +32,10 @@ pub struct SiteRobot {
     pub version: u64,
     /// Its status.
     pub status: RobotStatus,
-    /// `None` if that depends on changes which its facts omit. Such a robot is listed unless it is active.
+    /// `None` if the robot may have left the site untrusted, but the facts do not say.
     pub relation: Option<SiteRelation>,
+    /// Whether its facts omit changes under earlier rules.
+    pub has_omitted_changes: bool,
     /// Its last labels. Empty unless it has a known relation to the site.
     pub labels: Labels,
 }
@@ -40,9 +44,9 @@ impl SiteRobot {
     /// Describes the robot with `details` for `site_id`.
     pub fn from_details(details: &RobotDetails, site_id: SiteId) -> Self {
         let relation = Some(details.get_site_relation(site_id)).filter(|relation| {
-            *relation != SiteRelation::Unrelated || details.facts.omitted_sequence == 0
+            *relation != SiteRelation::Unrelated
+                || !has_unknown_sites(&details.record, &details.facts)
         });
-        // A robot that was retired under earlier rules has no former site, and so no relation.
         let labels = details
             .get_last_labels()
             .filter(|_| relation.is_some_and(|relation| relation != SiteRelation::Unrelated));
@@ -50,6 +54,7 @@ impl SiteRobot {
             version: details.record.version,
             status: details.record.status,
             relation,
+            has_omitted_changes: details.facts.omitted_sequence > 0,
             labels: labels.cloned().unwrap_or_default(),
         }
     }
@@ -70,7 +75,7 @@ impl Registry {
                     .former_sites
                     .iter()
                     .any(|site| site.site_id == query.site_id)
-                    || facts.omitted_sequence > 0 && record.status != RobotStatus::Active
+                    || has_unknown_sites(record, &facts)
             };
             if record.last_sequence > query.after_sequence
                 && query.is_revoked_member == (is_member && record.status == RobotStatus::Revoked)
@@ -91,4 +96,10 @@ impl Registry {
             next_cursor: remaining.next().and(last_id.cloned()),
         }
     }
+}
+
+/// An import can retire an ID that never had a site.
+fn has_unknown_sites(record: &RobotRecord, facts: &RobotFacts) -> bool {
+    facts.omitted_sequence > 0 && !facts.has_been_active && record.status != RobotStatus::Active
+        || record.status == RobotStatus::Retired && facts.former_sites.is_empty()
 }

@@ -74,7 +74,10 @@ fn stored_facts_follow_each_change_and_equal_a_replay() {
             relations,
             "{action:?}"
         );
-        let sequences = [facts.trust_added_sequence, facts.trust_restored_sequence];
+        let sequences = [
+            facts.get_last_trust_sequence(),
+            facts.trust_restored_sequence,
+        ];
         assert_eq!(
             sequences.map(|sequence| sequence == head.sequence),
             trust,

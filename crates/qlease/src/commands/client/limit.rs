@@ -1,6 +1,6 @@
 //! `qlease limit`: the limits on the permanent records that site operators add.
 
-use qlease_registry::{Command, LimitScope, RulesVersion};
+use qlease_registry::{Command, LimitScope};
 use serde_json::json;
 
 use super::operator::find_fingerprint;
@@ -35,7 +35,6 @@ pub async fn run_command(command: LimitCommand, session: &OperatorSession) -> an
         return list_limits(session).await;
     };
     let client = &session.client;
-    client.require_rules_version(RulesVersion::V2).await?;
     let scope = match site {
         Some(name) => LimitScope::Site(client.get_site_directory().await?.find_site(&name)?.id),
         None => {

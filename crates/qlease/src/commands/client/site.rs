@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use qlease_config::HostAddress;
-use qlease_registry::{Command, RulesVersion, SiteDefinition};
+use qlease_registry::{Command, SiteDefinition};
 use serde_json::json;
 
 use super::deployment::{ApplyArguments, apply_deployment};
@@ -131,7 +131,6 @@ pub async fn run_site_command(
             decision,
         } => {
             let client = &session.client;
-            client.require_rules_version(RulesVersion::V2).await?;
             let site = name.as_deref().map(|name| (name, &gateways));
             let plan = client.plan_gateway_publication(site).await?;
             if !skip_check {

@@ -109,11 +109,8 @@ async fn prepare_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Resul
     let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(START_TIMEOUT);
     register_gateway_keys(&client, cluster).await?;
     enrol_fleet(&client, world).await?;
-    // The replicas of a directory from an earlier release may not have activated version 2 yet.
-    if client.get_rules_version().await? >= qlease_registry::RulesVersion::V2 {
-        let commands = client.plan_gateway_publication(None).await?.commands;
-        client.submit_commands(commands, "local gateways").await?;
-    }
+    let commands = client.plan_gateway_publication(None).await?.commands;
+    client.submit_commands(commands, "local gateways").await?;
     for site in client.list_sites().await? {
         let addresses = config
             .gateways

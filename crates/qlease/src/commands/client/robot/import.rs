@@ -178,7 +178,7 @@ async fn create_plan(
     );
     if !plan.retired_keys.is_empty() {
         let (robots, retired_keys) = session.client.read_full_inventory().await?;
-        plan.compare_retired_keys(&robots, &retired_keys.unwrap_or_default());
+        plan.compare_retired_keys(&robots, &retired_keys);
     }
     Ok(plan)
 }

@@ -9,9 +9,7 @@ use qlease_core::RobotId;
 use serde_json::json;
 
 use crate::commands::client::session::OperatorSession;
-use crate::terminal::{
-    escape_text, format_count, format_optional, format_table, print_note, write_output,
-};
+use crate::terminal::{escape_text, format_count, format_optional, format_table, write_output};
 
 pub const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 /// Most zone names in one table cell.
@@ -58,12 +56,7 @@ pub async fn export_robots(
 ) -> anyhow::Result<()> {
     let (robots, retired_keys) = if *selector == Selector::default() {
         let (robots, retired_keys) = session.client.read_full_inventory().await?;
-        if retired_keys.is_none() {
-            print_note(
-                "warning: the export lacks the retired keys, which need rules version 4; upgrade all replicas",
-            );
-        }
-        (robots, Vec::from_iter(retired_keys.unwrap_or_default()))
+        (robots, Vec::from_iter(retired_keys))
     } else {
         let selection = session.client.select_robots(selector).await?;
         (selection.describe_robots(), Vec::new())

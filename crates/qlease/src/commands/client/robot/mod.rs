@@ -3,7 +3,6 @@
 mod change;
 mod choice;
 mod enrol;
-mod former_sites;
 mod import;
 mod inspect;
 mod join;
@@ -39,22 +38,15 @@ pub enum RobotCommand {
         #[command(flatten)]
         selector: SelectorArguments,
     },
-    /// Print the robots that new decisions name, for the VDA 5050 bridge
+    /// Follow the robots that a site must not let move, for the VDA 5050 bridge
     #[command(hide = true)]
     Watch {
         /// The site of the bridge
         #[arg(long)]
         site: String,
-    },
-    /// Print the sites of each retired or released ID, for the VDA 5050 bridge
-    #[command(hide = true)]
-    FormerSites {
-        /// Also print revoked robots and blocked IDs
-        #[arg(long)]
-        include_revoked: bool,
-        /// Print only this robot, whatever its status
-        #[arg(long = "robot", value_name = "ID", conflicts_with = "include_revoked")]
-        robot_id: Option<qlease_core::RobotId>,
+        /// A label that identifies a robot's hardware; repeat for several
+        #[arg(long = "label-key", value_name = "KEY", required = true)]
+        label_keys: Vec<String>,
     },
 }
 
@@ -66,16 +58,13 @@ pub async fn run_command(
         RobotCommand::Change(change) if change.removes_trust() => {
             session_arguments.connect_for_removals()?
         }
+        RobotCommand::Watch { .. } => session_arguments.connect_for_removals()?,
         _ => session_arguments.connect()?,
     };
     match command {
-        RobotCommand::Watch { site } => {
-            watch::watch_robots(&session.client, &site, session_arguments).await
+        RobotCommand::Watch { site, label_keys } => {
+            watch::watch_robots(&session.client, &site, &label_keys, session_arguments).await
         }
-        RobotCommand::FormerSites {
-            include_revoked,
-            robot_id,
-        } => former_sites::print_former_sites(&session.client, include_revoked, robot_id).await,
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }
