@@ -18,14 +18,17 @@ fn r4_verify_accepts_only_an_intact_unexpired_lease() {
             &format!("lease verify lease --trust-bundle bundle --site {site_name}"),
         )
     };
-    let mut lease = cluster.create_lease(read_wall_time() + Duration::from_secs(600));
+    let create_lease =
+        |lifetime_s| cluster.create_lease(read_wall_time() + Duration::from_secs(lifetime_s));
+    verify_bytes(&create_lease(600).encode(), "north").assert_failure(1, "correct its clock");
+    let mut lease = create_lease(3);
     assert!(
         verify_bytes(&lease.encode(), "north")
             .assert_success()
             .stdout
             .contains("robot-3")
     );
-    verify_bytes(&lease.encode(), "south").assert_failure(1, "not for site");
+    verify_bytes(&create_lease(3).encode(), "south").assert_failure(1, "not for site");
     verify_bytes(&lease.encode()[..5000], "north").assert_failure(1, "not a lease");
     verify_bytes(b"", "north").assert_failure(1, "empty");
     lease.certificate.entries.pop();
@@ -40,7 +43,7 @@ fn r4_verify_accepts_only_an_intact_unexpired_lease() {
 fn copied_lease_is_rejected_without_the_key_of_its_robot() {
     let (directory, cluster) = (tempfile::tempdir().unwrap(), TestCluster::new(1));
     qlease_config::write_trust_bundle(&directory.path().join("bundle"), &cluster.bundle).unwrap();
-    let lease = cluster.create_lease(read_wall_time() + Duration::from_secs(600));
+    let lease = cluster.create_lease(read_wall_time() + Duration::from_secs(3));
     std::fs::write(directory.path().join("copy"), lease.encode()).unwrap();
     let arguments = "lease verify copy --trust-bundle bundle --site north";
     assert_ne!(
