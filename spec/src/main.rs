@@ -4,6 +4,7 @@
 
 mod authority;
 mod carry_over;
+mod clock_step;
 mod holder;
 mod notice;
 mod robot;
@@ -17,6 +18,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use crate::authority::AuthorityModel;
 use crate::carry_over::CarryOverModel;
+use crate::clock_step::ClockStepModel;
 use crate::holder::HolderModel;
 use crate::notice::NoticeModel;
 use crate::robot::RobotModel;
@@ -95,6 +97,7 @@ fn find_counterexample(mutant_name: &str) -> Option<Vec<String>> {
 fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResult {
     match configuration {
         Configuration::Robot => check_model(RobotModel { rules }),
+        Configuration::ClockStep => check_model(ClockStepModel { rules }),
         Configuration::Holder => check_model(HolderModel { rules }),
         Configuration::Notice => check_model(NoticeModel { rules }),
         Configuration::CarryOver => check_model(CarryOverModel { rules }),

@@ -28,6 +28,9 @@ pub(crate) struct Rules {
     pub(crate) ends_chain_before_receipt: bool,
     pub(crate) restarts_delay_after_value: bool,
     pub(crate) ends_chains_with_epoch: bool,
+    /// The longest backward step for whose whole length a replica signs no time.
+    pub(crate) awaited_step_max_ms: i32,
+    pub(crate) stores_attested_time: bool,
     pub(crate) key_proof_lifetime_ms: i32,
     pub(crate) dates_proof_from_its_time: bool,
     pub(crate) proof_states_lower_bound: bool,
@@ -72,6 +75,8 @@ impl Default for Rules {
             ends_chain_before_receipt: true,
             restarts_delay_after_value: true,
             ends_chains_with_epoch: true,
+            awaited_step_max_ms: i32::MAX,
+            stores_attested_time: true,
             key_proof_lifetime_ms: to_ms(KEY_PROOF_LIFETIME),
             dates_proof_from_its_time: true,
             proof_states_lower_bound: true,
@@ -105,6 +110,8 @@ pub(crate) enum Configuration {
     Reconfiguration,
     /// A robot that accepts a certificate.
     Robot,
+    /// A robot that starts after a backward step of the replicas' clocks.
+    ClockStep,
     /// A robot that checks a neighbour's key proofs.
     Holder,
     /// Robots that receive removal notices from a correct and a faulty gateway.
@@ -114,11 +121,12 @@ pub(crate) enum Configuration {
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
         Self::Robot,
+        Self::ClockStep,
         Self::Holder,
         Self::Notice,
         Self::CarryOver,
@@ -129,8 +137,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 34] = {
-    use Configuration::{CarryOver, Chains, Holder, Notice, Reconfiguration, Robot, Signatures};
+pub(crate) const MUTANTS: [Mutant; 36] = {
+    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -149,6 +157,8 @@ pub(crate) const MUTANTS: [Mutant; 34] = {
         ("drift-allowance-reversed", Robot, |rules| rules.drift_allowance_ms *= -1),
         ("drift-allowance-zero", Robot, |rules| rules.drift_allowance_ms = 0),
         ("robot-read-order", Robot, |rules| rules.reads_boottime_before_wall_clock = false),
+        ("wait-ends-after-2-s", ClockStep, |rules| rules.awaited_step_max_ms = 2000),
+        ("restart-ends-wait", ClockStep, |rules| rules.stores_attested_time = false),
         ("proof-dated-from-arrival", Holder, |rules| rules.dates_proof_from_its_time = false),
         ("proof-states-upper-bound", Holder, |rules| rules.proof_states_lower_bound = false),
         ("proof-checked-against-lower-bound", Holder, |rules| rules.checks_proof_against_upper_bound = false),

@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use qlease_core::{ClockReading, MonotonicTime, WallTime};
 
+use crate::attested_time::AttestedTimeTracker;
+
 /// Covers the error of two clocks, and a proposal's delay up to the propose timeout.
 pub(crate) const BLOCK_TIME_TOLERANCE: Duration = qlease_registry::BlockTime::TOLERANCE;
 
@@ -21,6 +23,7 @@ pub(crate) const BLOCK_TIME_TOLERANCE: Duration = qlease_registry::BlockTime::TO
 pub(crate) struct ClusterClock {
     /// The estimate minus the monotonic clock, modulo 2^64.
     offset_us: Arc<AtomicU64>,
+    pub(crate) attested_time: AttestedTimeTracker,
 }
 
 impl ClusterClock {

@@ -7,6 +7,7 @@
 //!
 //! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R11.
 
+mod attested_time;
 mod attester;
 mod cluster_clock;
 pub mod compact_block;

@@ -19,10 +19,6 @@ const AGREEMENT_TOLERANCE: Duration = REPLICA_CLOCK_ERROR.saturating_mul(2);
 /// both clocks equally, so this only has to exceed the time between the two reads.
 const STEP_THRESHOLD: Duration = Duration::from_millis(10);
 
-/// The longest backward step that delays quorum time by its full length. It covers a leap second,
-/// and keeps the correction of a large common error from stopping robots' starts for as long.
-const AWAITED_STEP_MAX: Duration = Duration::from_secs(2);
-
 /// The longest round trip of a precise sample; an intercontinental path fits.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
 
@@ -79,8 +75,6 @@ pub(super) struct ClockMonitor {
     samples: BTreeMap<ReplicaId, ClockSample>,
     is_trusted: bool,
     next_probe_at: MonotonicTime,
-    /// When the wall clock regains the value from which it stepped back while it was trusted.
-    step_recovered_at: Option<MonotonicTime>,
     cluster_clock: ClusterClock,
 }
 
@@ -95,7 +89,6 @@ impl ClockMonitor {
             samples: BTreeMap::new(),
             is_trusted: false,
             next_probe_at: now.monotonic,
-            step_recovered_at: None,
         }
     }
 
@@ -111,12 +104,8 @@ impl ClockMonitor {
                 step_us,
                 "wall clock stepped; attesting stops until peers confirm the clock"
             );
-            let backward_step = expected.saturating_duration_since(now.wall);
-            let recovered_at = (self.is_trusted && backward_step > AGREEMENT_TOLERANCE)
-                .then(|| now.monotonic + backward_step.min(AWAITED_STEP_MAX));
             *self = Self {
-                step_recovered_at: self.step_recovered_at.max(recovered_at),
-                cluster_clock: self.get_cluster_clock(),
+                cluster_clock: self.cluster_clock.clone(),
                 ..Self::new(now, self.fault_count)
             };
         }
@@ -141,8 +130,8 @@ impl ClockMonitor {
         offsets[offsets.len() / 2]
     }
 
-    pub(super) fn get_cluster_clock(&self) -> ClusterClock {
-        self.cluster_clock.clone()
+    pub(super) fn get_cluster_clock(&self) -> &ClusterClock {
+        &self.cluster_clock
     }
 
     pub(super) fn handle_reply(
@@ -210,13 +199,6 @@ impl ClockMonitor {
 
     pub(super) fn is_trusted(&self) -> bool {
         self.is_trusted
-    }
-
-    /// Returns when the wall clock passes the expiry of every attestation from before a backward
-    /// step. Quorum time that is signed earlier would extend those leases by the step (R7).
-    pub(super) fn get_time_signing_start(&self, lease_duration: Duration) -> MonotonicTime {
-        self.step_recovered_at
-            .map_or(MonotonicTime::ZERO, |time| time + lease_duration)
     }
 
     pub(super) fn get_samples(&self) -> &BTreeMap<ReplicaId, ClockSample> {

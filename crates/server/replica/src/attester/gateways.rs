@@ -141,10 +141,9 @@ impl Attester {
     /// Returns when the next time statement may be signed. A capacity of one interval keeps a late
     /// wake-up from lowering the rate.
     pub(super) fn get_next_signature_time(&self) -> MonotonicTime {
-        let lease_duration = self.bundle.timing.get_lease_duration();
         self.time_signature_budget
             .get_ready_time(TIME_SIGNATURE_INTERVAL)
-            .max(self.clock.get_time_signing_start(lease_duration))
+            .max(self.time_signing_start)
     }
 
     pub(super) fn answer_time_request(&mut self, now: ClockReading) {

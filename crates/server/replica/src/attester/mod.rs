@@ -33,6 +33,7 @@ use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
+use crate::attested_time::AttestedTime;
 use crate::cluster_clock::ClusterClock;
 use crate::event::{CommittedHeader, Deadlines, LedgerEvent};
 use crate::input::AttesterInput;
@@ -79,6 +80,8 @@ pub(crate) struct Attester {
     time_requests: VecDeque<LinkId>,
     next_tick_at: MonotonicTime,
     time_signature_budget: TokenBucket,
+    /// R7: when the attestations from before a backward step have expired.
+    time_signing_start: MonotonicTime,
     rng: ChaCha20Rng,
     outbox: Outbox,
     metrics: Arc<Metrics>,
@@ -109,6 +112,7 @@ impl Attester {
             time_requests: VecDeque::new(),
             next_tick_at: now.monotonic,
             time_signature_budget: TokenBucket::default(),
+            time_signing_start: MonotonicTime::ZERO,
             rng: options.create_rng("attester"),
             outbox: Outbox::default(),
             metrics,
@@ -116,7 +120,7 @@ impl Attester {
     }
 
     pub(crate) fn get_cluster_clock(&self) -> ClusterClock {
-        self.clock.get_cluster_clock()
+        self.clock.get_cluster_clock().clone()
     }
 
     pub(crate) fn push_event(&mut self, event: LedgerEvent) {
@@ -297,6 +301,7 @@ impl Attester {
             });
             self.outbox.send_frame(peers.map(LinkId::Replica), &probe);
         }
+        self.record_attested_time(now);
         self.answer_time_request(now);
         self.sign_receipts(now.monotonic);
     }
@@ -318,6 +323,18 @@ impl Attester {
 
     pub(crate) fn poll_transmit(&mut self) -> Option<Transmit> {
         self.outbox.pop_transmit()
+    }
+
+    fn record_attested_time(&mut self, now: ClockReading) {
+        if self.can_sign() {
+            let reading = AttestedTime {
+                epoch: self.bundle.epoch,
+                time: now.wall,
+            };
+            let tracker = &self.clock.get_cluster_clock().attested_time;
+            self.time_signing_start = now.monotonic
+                + tracker.record_reading(reading, self.bundle.timing.get_lease_duration());
+        }
     }
 
     fn can_sign(&self) -> bool {

@@ -73,7 +73,7 @@ pub(super) fn store_batch(
     let (height, epoch) = (state.tip.height, state.registry.get_trust_bundle().epoch);
     // An open view would make the commit copy the write buffer.
     drop(batch.registry_records);
-    context.storage.commit(batch.writes)?;
+    context.commit_blocks(height, batch.writes)?;
 
     // R1, R2: only now that the blocks are durable does anybody learn of their effects.
     context.events.push_back(LedgerEvent::GatewayKeys(

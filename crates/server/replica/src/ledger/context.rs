@@ -20,7 +20,7 @@ use crate::event::{CommittedHeader, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::message::{PeerMessage, Progress, TransferId};
 use crate::metrics::Metrics;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Storage, StorageError, Write};
 use crate::{ReplicaError, ReplicaOptions};
 
 pub(super) struct Context {
@@ -50,6 +50,10 @@ impl Context {
         let disk = DISK_STATUS
             .read_value(&*storage.open_view()?)?
             .unwrap_or_default();
+        let progress_record = ProgressRecord::load(&*storage)?;
+        cluster_clock
+            .attested_time
+            .load_time(progress_record.get_attested_time());
         let first_id = TransferId(options.create_rng("transfers").random());
         Ok(Self {
             rng: options.create_rng("ledger"),
@@ -61,7 +65,7 @@ impl Context {
             search_index: SearchIndex::load(&*storage.open_view()?)?,
             audit_verifier: AuditVerifier::default(),
             audit_repair: AuditRepair::default(),
-            progress_record: ProgressRecord::load(&*storage)?,
+            progress_record,
             storage,
             disk,
             outbox: Outbox::default(),
@@ -93,6 +97,8 @@ impl Context {
     ) -> Result<(), StorageError> {
         let progress = self.get_signed_progress(phase);
         self.progress_record.raise_own_progress(progress);
+        self.progress_record
+            .raise_attested_time(self.cluster_clock.attested_time.get_highest());
         let replica_count = self.options.trust_bundle.replicas.len();
         self.progress_record
             .write_changes(&mut *self.storage, replica_count)?;
@@ -100,6 +106,27 @@ impl Context {
             self.storage.sync_progress_records(false)?;
         }
         Ok(())
+    }
+
+    /// Durably applies the `writes` of the blocks up to `height`, and names that in the progress record
+    /// meanwhile. The two syncs overlap, so a slow disk delays the blocks no further (R8).
+    pub(super) fn commit_blocks(
+        &mut self,
+        height: Height,
+        writes: Vec<Write>,
+    ) -> Result<(), StorageError> {
+        if self.disk.has_votes {
+            self.progress_record.raise_own_progress(Progress {
+                height: height.next(),
+                vote_record_count: 0,
+            });
+        }
+        let replica_count = self.options.trust_bundle.replicas.len();
+        self.progress_record
+            .write_changes(&mut *self.storage, replica_count)?;
+        self.storage.sync_progress_records(false)?;
+        self.storage.commit(writes)?;
+        self.storage.sync_progress_records(true)
     }
 
     pub(super) fn advance_search_index(

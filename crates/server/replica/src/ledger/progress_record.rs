@@ -1,9 +1,11 @@
 //! How far this replica's logs, and those of its peers, are known to have come (R6).
 //!
-//! A log cannot show by itself whether an invalid end is a torn write or damage, or that it was cut
-//! short. This record is written after a log is synced, so it never claims too much: a log that falls
-//! short of it is damaged. It is synced before anything depends on that log. On a slow disk, or if
-//! only the peers' marks have changed, it is synced in the background.
+//! The commit log cannot show by itself whether an invalid end is a torn write or damage, or that it was
+//! cut short. So this record names each decided height while its block is written, and both syncs
+//! precede every output. A log that falls short of it lacks a decided block, for whichever cause, and
+//! the replica attests again once it has that block. It always can: a quorum's vote logs hold the block.
+//!
+//! Everything else in the record is synced in the background. The vote log has its own copy.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Height, ReplicaId, TrustBundle, codec};
 
 use super::records::{PROGRESS_RECORD_MARKER, decode_record};
+use crate::attested_time::{AttestedTime, STORE_INTERVAL};
 use crate::message::{Progress, ProgressMark};
 use crate::storage::{Storage, StorageError, VoteRecords};
 
@@ -18,11 +21,14 @@ use crate::storage::{Storage, StorageError, VoteRecords};
 /// that one damaged block does not make it rejoin. The other records are the marks, in ID order.
 const SECOND_COPY_INDEX: usize = 8;
 
+/// Starts the last record, an [`AttestedTime`]. A mark starts with 0 or 1.
+const ATTESTED_TIME_TAG: u8 = 2;
+
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 struct OwnProgress {
-    /// The height after the last durable block.
+    /// The height after the last block that the replica has stored, or begun to store.
     next_height: Height,
     /// The last durable vote record.
     last_vote: Progress,
@@ -43,8 +49,7 @@ pub(super) struct ProgressRecord {
     /// Whether the database says that the record was once durable. Earlier releases had none.
     must_exist: bool,
     has_changed: bool,
-    /// The last `own` that this process has synced. A loaded one may be only in the page cache.
-    synced_own: OwnProgress,
+    attested_time: Option<AttestedTime>,
 }
 
 impl ProgressRecord {
@@ -64,12 +69,14 @@ impl ProgressRecord {
                 .read_value::<()>(&*storage.open_view()?)?
                 .is_some(),
             has_changed: true,
-            synced_own: OwnProgress::default(),
+            attested_time: None,
         };
         for (index, mark) in (0..=u8::MAX).zip(marks) {
             // A mark that cannot be decoded is lost like a damaged one, until the peer's next heartbeat.
             if let Some(Ok(Some(mark))) = mark.as_deref().map(decode_record) {
                 record.marks.insert(ReplicaId(index), mark);
+            } else if let Some(Ok((ATTESTED_TIME_TAG, time))) = mark.as_deref().map(decode_record) {
+                record.attested_time = time;
             }
         }
         Ok(record)
@@ -103,7 +110,7 @@ impl ProgressRecord {
         })
     }
 
-    /// Returns the height of the last block that was once durable.
+    /// Returns the height of the last block that may once have been durable.
     pub(super) fn get_durable_height(&self) -> Height {
         Height(self.own.next_height.0.saturating_sub(1))
     }
@@ -125,6 +132,21 @@ impl ProgressRecord {
             self.own.last_vote = previous.last_vote.max(progress);
         }
         self.has_changed |= self.own != previous;
+    }
+
+    pub(super) fn get_attested_time(&self) -> Option<AttestedTime> {
+        self.attested_time
+    }
+
+    /// Records `time` if it is [`STORE_INTERVAL`] or an epoch past the recorded one.
+    pub(super) fn raise_attested_time(&mut self, time: Option<AttestedTime>) {
+        let due = self.attested_time.map(|held| AttestedTime {
+            time: held.time + STORE_INTERVAL,
+            ..held
+        });
+        if time > due {
+            (self.attested_time, self.has_changed) = (time, true);
+        }
     }
 
     /// Returns the highest mark of `peer`, or one that proves nothing.
@@ -161,8 +183,7 @@ impl ProgressRecord {
         }
     }
 
-    /// Writes the record, and waits for its sync if this replica's own progress has changed and the
-    /// disk is not slow. That must precede every output that depends on the logs.
+    /// Writes the record without a sync.
     pub(super) fn write_changes(
         &mut self,
         storage: &mut dyn Storage,
@@ -176,96 +197,7 @@ impl ProgressRecord {
         let ids = (0..=u8::MAX).take(mark_count).map(ReplicaId);
         records.extend(ids.map(|id| codec::encode(&self.marks.get(&id))));
         records.insert(SECOND_COPY_INDEX, records[0].clone());
-        storage.write_progress_records(&records)?;
-        // On a slow disk, a second sync for each vote would make revocations overdue (R8).
-        if self.synced_own != self.own && !storage.has_slow_syncs() {
-            storage.sync_progress_records(true)?;
-            self.synced_own = self.own;
-        }
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::io;
-    use std::path::Path;
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicU64, Ordering};
-    use std::time::Duration;
-
-    use qlease_fixtures::wait_until;
-
-    use super::*;
-    use crate::storage::{DiskStorage, StorageFile, open_storage_file};
-
-    #[derive(Debug, Default)]
-    struct SyncState {
-        delay_ms: AtomicU64,
-        count: AtomicU64,
-    }
-
-    #[derive(Debug)]
-    struct DelayedFile(Box<dyn StorageFile>, Arc<SyncState>);
-
-    impl StorageFile for DelayedFile {
-        fn get_length(&self) -> io::Result<u64> {
-            self.0.get_length()
-        }
-
-        fn set_length(&self, length: u64) -> io::Result<()> {
-            self.0.set_length(length)
-        }
-
-        fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-            self.0.read_bytes(offset, buffer)
-        }
-
-        fn write_bytes(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-            self.0.write_bytes(offset, data)
-        }
-
-        fn sync(&self) -> io::Result<()> {
-            self.1.count.fetch_add(1, Ordering::SeqCst);
-            let delay_ms = self.1.delay_ms.load(Ordering::SeqCst);
-            std::thread::sleep(Duration::from_millis(delay_ms));
-            Ok(())
-        }
-    }
-
-    #[test]
-    fn own_progress_waits_for_its_sync_except_while_the_disk_is_slow() {
-        let directory = tempfile::tempdir().unwrap();
-        let syncs = Arc::new(SyncState::default());
-        let file_syncs = syncs.clone();
-        let mut storage = DiskStorage::open_with_files(directory.path(), move |path: &Path| {
-            Ok(Box::new(DelayedFile(
-                open_storage_file(path)?,
-                file_syncs.clone(),
-            )))
-        })
-        .unwrap();
-        let mut record = ProgressRecord::load(&storage).unwrap();
-        let mut count_syncs_of_next_vote = |storage: &mut DiskStorage| {
-            let previous_count = syncs.count.load(Ordering::SeqCst);
-            let mut progress = record.get_own_progress();
-            progress.vote_record_count += 1;
-            record.raise_own_progress(progress);
-            record.write_changes(storage, 7).unwrap();
-            syncs.count.load(Ordering::SeqCst) - previous_count
-        };
-        syncs.delay_ms.store(60, Ordering::SeqCst);
-        assert_eq!(count_syncs_of_next_vote(&mut storage), 1);
-        assert_eq!(count_syncs_of_next_vote(&mut storage), 0);
-
-        syncs.delay_ms.store(0, Ordering::SeqCst);
-        wait_until("has_slow_syncs is false after a background sync", || {
-            storage.write_progress_records(&[]).unwrap();
-            storage.sync_progress_records(false).unwrap();
-            // Nothing is unsynced, so this only joins the background thread.
-            storage.sync_progress_records(true).unwrap();
-            !storage.has_slow_syncs()
-        });
-        assert_eq!(count_syncs_of_next_vote(&mut storage), 1);
+        records.push(codec::encode(&(ATTESTED_TIME_TAG, self.attested_time)));
+        storage.write_progress_records(&records)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A commit is one frame, whose tag counts the commits. Each frame is synced before the next is
 //! written. Therefore an invalid frame is a torn write if nothing valid follows it, and corruption
-//! otherwise. The ledger's progress record tells a torn last frame from a damaged one.
+//! otherwise. The ledger's progress record shows whether a dropped last frame may have held a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -17,7 +17,7 @@ use super::directory::{Directory, LockedDirectory, list_file_names};
 use super::progress_file::{PROGRESS_FILE_NAME, ProgressFile};
 use super::read_only::ReadOnlyDirectory;
 use super::task_queue::TaskQueue;
-use super::vote_log::{VOTE_LOG_FILE_NAME, VoteLog};
+use super::vote_log::{VOTE_COPY_FILE_NAME, VOTE_LOG_FILE_NAME, VoteLog};
 use super::write_buffer::{BufferedView, WriteBuffer};
 use super::{
     Storage, StorageError, StorageFile, Table, View, VoteRecords, Write, open_storage_file,
@@ -115,6 +115,7 @@ impl DiskStorage {
                 DATABASE_FILE_NAME,
                 CHECKSUM_FILE_NAME,
                 VOTE_LOG_FILE_NAME,
+                VOTE_COPY_FILE_NAME,
                 PROGRESS_FILE_NAME,
             ]
             .contains(&name.as_str())
@@ -258,7 +259,8 @@ impl Storage for DiskStorage {
     }
 
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {
-        self.vote_log.append_record(height, record)
+        self.vote_log
+            .append_record(height, record, self.options.has_threads)
     }
 
     fn stage_vote_record(&mut self, height: u64, record: Vec<u8>) -> Result<(), StorageError> {
@@ -282,9 +284,5 @@ impl Storage for DiskStorage {
     fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError> {
         self.progress_file
             .sync_records(self.options.has_threads && !must_wait)
-    }
-
-    fn has_slow_syncs(&self) -> bool {
-        self.progress_file.has_slow_syncs()
     }
 }

@@ -43,7 +43,7 @@ pub trait Storage: Send {
     /// Durably applies all staged writes and then `writes` in order, or none of them.
     fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError>;
 
-    /// Durably appends `record` to the vote log of `height`, discarding the records of lower heights.
+    /// Durably appends the non-empty `record` to the vote log of `height`, discarding the records of lower heights.
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError>;
 
     /// Starts [`Self::append_vote_record`] in the background. `record` is durable before the next one.
@@ -59,15 +59,8 @@ pub trait Storage: Send {
     /// may keep an earlier value of any of them.
     fn write_progress_records(&mut self, records: &[Vec<u8>]) -> Result<(), StorageError>;
 
-    /// Makes the progress records durable. Unless it `must_wait`, it only starts that if no earlier
-    /// sync is running.
+    /// Makes the progress records durable. Unless it `must_wait`, it only starts that in the background.
     fn sync_progress_records(&mut self, must_wait: bool) -> Result<(), StorageError>;
-
-    /// Returns whether the last sync of the progress records took too long to add one to each vote.
-    /// A simulated disk takes no time.
-    fn has_slow_syncs(&self) -> bool {
-        false
-    }
 }
 
 /// Receives each key and value of a scan, and decides whether the scan continues.

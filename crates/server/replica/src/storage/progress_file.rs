@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
 
 use super::StorageError;
 use super::directory::Directory;
@@ -17,14 +16,12 @@ pub(super) const PROGRESS_FILE_NAME: &str = "progress.marks";
 const MAGIC: [u8; 4] = *b"QPM\x01";
 const SECTOR_BYTES: usize = 512;
 
-/// A decision waits for about six syncs of this file, which at this duration add 0.3 s.
-const FAST_SYNC_DURATION_MAX: Duration = Duration::from_millis(50);
-
 pub(super) struct ProgressFile {
     file: Segment,
     has_unsynced_write: bool,
     pending_sync: TaskQueue,
-    is_last_sync_slow: Arc<AtomicBool>,
+    /// Whether a background sync has yet to begin, and so covers every write so far.
+    is_sync_queued: Arc<AtomicBool>,
 }
 
 impl ProgressFile {
@@ -36,7 +33,7 @@ impl ProgressFile {
             file,
             has_unsynced_write: false,
             pending_sync: TaskQueue::default(),
-            is_last_sync_slow: Arc::default(),
+            is_sync_queued: Arc::default(),
         })
     }
 
@@ -69,38 +66,24 @@ impl ProgressFile {
         self.file.write_bytes(0, &contents)
     }
 
-    /// With `has_thread`, returns at once, and does nothing while the previous sync runs.
+    /// With `has_thread`, returns at once.
     pub(super) fn sync_records(&mut self, has_thread: bool) -> Result<(), StorageError> {
-        if !has_thread {
-            if std::mem::take(&mut self.has_unsynced_write) {
-                self.create_sync_task()()?;
-            }
-            // Of two concurrent syncs, only one may get the error of a failed writeback.
-            return self.pending_sync.wait_for_tasks();
+        if self.pending_sync.is_finished() {
+            self.pending_sync.wait_for_tasks()?;
         }
-        if !self.pending_sync.is_empty() && !self.pending_sync.is_finished() {
+        // Of two concurrent syncs, only one may get the error of a failed writeback, so they queue.
+        if std::mem::take(&mut self.has_unsynced_write)
+            && !self.is_sync_queued.swap(true, Ordering::SeqCst)
+        {
+            let (file, is_queued) = (self.file.clone(), self.is_sync_queued.clone());
+            self.pending_sync.push_task(has_thread, move || {
+                is_queued.store(false, Ordering::SeqCst);
+                file.sync()
+            });
+        }
+        if has_thread {
             return Ok(());
         }
-        self.pending_sync.wait_for_tasks()?;
-        if !std::mem::take(&mut self.has_unsynced_write) {
-            return Ok(());
-        }
-        self.pending_sync.push_task(true, self.create_sync_task());
-        Ok(())
-    }
-
-    /// Returns whether the last completed sync took longer than [`FAST_SYNC_DURATION_MAX`].
-    pub(super) fn has_slow_syncs(&self) -> bool {
-        self.is_last_sync_slow.load(Ordering::Relaxed)
-    }
-
-    fn create_sync_task(&self) -> impl FnOnce() -> Result<(), StorageError> + use<> {
-        let (file, is_slow) = (self.file.clone(), self.is_last_sync_slow.clone());
-        move || {
-            let start = Instant::now();
-            file.sync()?;
-            is_slow.store(start.elapsed() > FAST_SYNC_DURATION_MAX, Ordering::Relaxed);
-            Ok(())
-        }
+        self.pending_sync.wait_for_tasks()
     }
 }

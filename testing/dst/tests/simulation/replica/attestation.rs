@@ -151,6 +151,62 @@ fn r7_no_time_that_is_signed_after_a_leap_second_revives_an_earlier_attestation(
     assert!(time.time >= last_expiry);
 }
 
+/// Attests with clocks that are 20 s fast, and corrects them. Returns the last expiry from before that.
+fn step_clocks_back(cluster: &mut ReplicaCluster, should_restart: bool) -> qlease_core::WallTime {
+    let step = Duration::from_secs(20);
+    (0..7).for_each(|index| cluster.set_clock_offset(index, step));
+    cluster.run_millis(2900);
+    let last_expiry = cluster.get_time() + step + cluster.bundle.timing.get_lease_duration();
+    if should_restart {
+        cluster.kill_nodes(&ALL);
+    }
+    (0..7).for_each(|index| cluster.set_clock_offset(index, Duration::ZERO));
+    if should_restart {
+        cluster.start_nodes(&ALL);
+    }
+    cluster.run_millis(1000);
+    cluster.wait_until_attesting(&ALL);
+    cluster.outputs[3].other_feed_messages.clear();
+    let nonce_root = Digest([7; 32]);
+    cluster.send_feed_request(3, FeedRequest::GetTime { nonce_root });
+    last_expiry
+}
+
+fn find_signed_time(cluster: &ReplicaCluster) -> Option<qlease_core::WallTime> {
+    cluster.outputs[3]
+        .other_feed_messages
+        .iter()
+        .find_map(|message| match message {
+            FeedMessage::Time { time, .. } => Some(time.time),
+            _ => None,
+        })
+}
+
+#[test]
+fn r7_no_time_that_is_signed_after_a_long_backward_step_revives_an_earlier_attestation() {
+    for should_restart in [false, true] {
+        let mut cluster = ReplicaCluster::start();
+        let last_expiry = step_clocks_back(&mut cluster, should_restart);
+        cluster.run_millis(25_000);
+        let time = find_signed_time(&cluster).unwrap();
+        assert!(time >= last_expiry, "restart: {should_restart}");
+    }
+}
+
+#[test]
+fn r7_key_rotation_ends_the_wait_after_a_backward_step() {
+    let mut cluster = ReplicaCluster::start();
+    let last_expiry = step_clocks_back(&mut cluster, false);
+    cluster.run_millis(1000);
+    assert_eq!(find_signed_time(&cluster), None);
+    cluster.decide_command(qlease_registry::Command::Configure {
+        expected_version: 0,
+        change: qlease_registry::ConfigurationChange::RotateAttestationKeys,
+    });
+    cluster.run_millis(1000);
+    assert!(find_signed_time(&cluster).unwrap() + Duration::from_secs(10) < last_expiry);
+}
+
 #[test]
 fn r8_uncommitted_revocation_at_one_replica_stops_its_site_on_all() {
     let mut cluster = ReplicaCluster::start();

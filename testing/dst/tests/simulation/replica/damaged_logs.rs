@@ -15,6 +15,7 @@ use super::{create_enrolment, create_revocation};
 type Files = BTreeMap<String, Vec<u8>>;
 
 const VOTE_LOG: &str = "votes.log";
+const VOTE_COPY: &str = "votes.copy";
 const PROGRESS_FILE: &str = "progress.marks";
 
 fn read_files(cluster: &ReplicaCluster, index: usize) -> Files {
@@ -131,6 +132,7 @@ fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
         );
         for name in [
             VOTE_LOG.into(),
+            VOTE_COPY.into(),
             find_commit_log(&files),
             PROGRESS_FILE.into(),
         ] {
@@ -190,7 +192,9 @@ fn r6_replicas_that_lose_their_last_block_attest_nothing_before_they_have_it_aga
             let mut files = read_files(&cluster, index);
             files.get_mut(&find_commit_log(&files)).unwrap().pop();
             if loses_votes {
-                files.get_mut(VOTE_LOG).unwrap().truncate(100);
+                for name in [VOTE_LOG, VOTE_COPY] {
+                    files.get_mut(name).unwrap().truncate(100);
+                }
             }
             install_files(&mut cluster, index, &files);
         }
@@ -260,7 +264,6 @@ fn r6_start_without_the_data_directory_does_not_make_it_count_as_rolled_back() {
 }
 
 #[test]
-#[should_panic(expected = "known bug damage-before-power-loss-is-undetected")]
 fn r6_damaged_vote_is_detected_without_the_unsynced_progress_record() {
     let mut cluster = ReplicaCluster::start();
     commit_to_log_end(&mut cluster, &ALL);
@@ -286,7 +289,7 @@ fn r6_damaged_vote_is_detected_without_the_unsynced_progress_record() {
         let actual = restart_from_files(&mut cluster, &files);
         assert!(
             actual.is_none_or(|actual| actual == expected),
-            "known bug damage-before-power-loss-is-undetected: progress is {actual:?}, expected {expected:?}"
+            "progress is {actual:?}, expected {expected:?}"
         );
     }
 }

@@ -171,7 +171,7 @@ fn a_decision_is_stored_once_also_after_a_second_download_of_the_audit_log() {
     let signature = borsh::to_vec(&signed.approvals).unwrap();
     let count_copies = |cluster: &ReplicaCluster| {
         let mut files = cluster.replicas[6].disk.contents.read_files().unwrap();
-        files.remove("votes.log");
+        files.retain(|name, _| !name.starts_with("votes."));
         let windows = files.values().flat_map(|bytes| bytes.windows(100));
         windows
             .filter(|window| **window == signature[1000..1100])
