@@ -10,7 +10,6 @@ from .harness import (
     Gateway,
     Sandbox,
     drop_packets,
-    expect_known_bug,
     measure_limits,
     poll_until,
     run_command,
@@ -47,18 +46,21 @@ def test_restarted_gateway_remembers_replacement(cluster: Cluster) -> None:
     wait_for_metric(gateway, EPOCH, 1, 5)
 
 
-def test_read_only_gateway_remembers_replacement(cluster: Cluster) -> None:
+def test_read_only_gateway_uses_no_epoch_that_it_would_forget(cluster: Cluster) -> None:
     (gateway,) = cluster.create_gateways(1)
     cluster.sandbox.mount_read_only(gateway.directory)
     gateway.start_process()
     gateway.wait_for_readiness()
     cluster.replicas[3].stop_process()
     cluster.replace_replica(3)
-    wait_for_metric(gateway, EPOCH, 1)
-    wait_for_metric(gateway, STORAGE_FAILED, 1)
+    gateway.wait_for_log("cannot store the new trust bundle")
+    wait_until(lambda: not gateway.is_ready(), "the last certificate of epoch 0 expires")
+    assert (gateway.read_metric(EPOCH), gateway.read_metric(STORAGE_FAILED)) == (0, 1)
+    run_command("umount --lazy", gateway.directory)
+    gateway.wait_for_readiness()
+    assert gateway.read_metric(EPOCH) == 1
     restart_without_replicas(cluster, gateway)
-    with expect_known_bug("read-only-gateway-forgets-replaced-key"):
-        wait_for_metric(gateway, EPOCH, 1, 5)
+    wait_for_metric(gateway, EPOCH, 1, 5)
 
 
 def test_gateway_leaves_replaced_replica_that_keeps_running(sandbox: Sandbox) -> None:
@@ -144,14 +146,16 @@ def test_epochs_survive_full_damaged_and_read_only_state_directories(cluster: Cl
     for epoch in 1, 2:
         filler_files = list(map(cluster.sandbox.fill_disk, directories))
         cluster.rotate_keys(1)
-        # The agent's first bundle replaces no file, so no reserve is left for its second one.
-        for directory in directories[: 3 - epoch]:
+        for directory in directories:
             wait_until(partial(has_stored_epoch, directory, epoch), f"epoch {epoch} in {directory}")
 
     (bundle_file,) = gateway.directory.glob("*newest*.toml")
     gateway.stop_process()
     filler_files[0].unlink()
     bundle_file.write_text(bundle_file.read_text().replace("epoch = 2\n", "epoch = 6\n"))
+    # The gateway can store no later epoch, so it needs the current one in its configuration.
+    cluster.run_qlease("cluster export-bundle --out current.toml")
+    update_config(gateway.config_file, trust_bundle_file=str(Path("current.toml").resolve()))
     run_command("mount -o remount,ro", gateway.directory)
     gateway.start_process()
     wait_until(lambda: gateway.is_ready() and agent.has_lease(), "a lease despite the damage")

@@ -110,8 +110,16 @@ fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
     cluster
         .run_command("cluster rotate-keys --yes")
         .assert_success();
-    agent.wait_for_lease(&config, |status| {
-        status.epoch == Epoch(1) && status.storage_error.is_some()
+    // R11: the agent takes no lease of an epoch that it cannot store.
+    wait_for_ok(|| {
+        let client = AgentClient::connect(&config.socket_path).unwrap();
+        let status = client.fetch_status().unwrap();
+        let is_waiting = status.epoch == Epoch(1)
+            && status.storage_error.is_some()
+            && status.motion.mode != Mode::Normal;
+        is_waiting
+            .then_some(())
+            .ok_or(format!("unexpected status: {status:?}"))
     });
 
     fs::remove_file(state_directory).unwrap();

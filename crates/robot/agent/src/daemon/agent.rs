@@ -30,6 +30,8 @@ pub(super) struct SharedAgent {
     pub(super) contacts_changed: Notify,
     /// Wakes the storage task.
     pub(super) epoch_changed: Notify,
+    /// False from a change of epoch until the storage task has made it durable.
+    pub(super) is_epoch_stored: watch::Sender<bool>,
     pub(super) relay: SocketRelay,
     agent: Mutex<Agent>,
 }
@@ -56,6 +58,7 @@ impl SharedAgent {
             },
             contacts_changed: Notify::new(),
             epoch_changed: Notify::new(),
+            is_epoch_stored: watch::Sender::new(true),
             relay,
             agent: Mutex::new(Agent {
                 storage_error: None,

@@ -195,6 +195,7 @@ async fn drive_robot(
 ) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
+    let mut epoch_writes = agent.is_epoch_stored.subscribe();
     loop {
         let next_address = source_port.poll_address(&agent.lock().robot, read_monotonic_time());
         if let Some(address) = next_address
@@ -207,6 +208,7 @@ async fn drive_robot(
         agent.lock().update_slew_offset();
         let outputs = agent.lock().advance_time(read_clocks());
         if outputs.has_new_epoch {
+            agent.is_epoch_stored.send_replace(false);
             agent.epoch_changed.notify_one();
         }
         for transmit in outputs.transmits {
@@ -220,6 +222,7 @@ async fn drive_robot(
             .timeout
             .min(resolver_timeout)
             .saturating_duration_since(read_monotonic_time());
+        let is_epoch_stored = *epoch_writes.borrow_and_update();
         tokio::select! {
             () = tokio::time::sleep(sleep_duration.min(SLEEP_DURATION_MAX)) => {}
             () = agent.contacts_changed.notified() => {}
@@ -227,7 +230,9 @@ async fn drive_robot(
             Some((payload, destination)) = relayed_datagrams.recv() => {
                 socket.try_send_to(&payload, destination).ok();
             }
-            Ok((size, source)) = socket.recv_from(&mut buffer) => {
+            // R11: the replies of a new epoch wait in the socket until its bundle is stored.
+            Ok(()) = epoch_writes.changed() => {}
+            Ok((size, source)) = socket.recv_from(&mut buffer), if is_epoch_stored => {
                 relay.publish_datagram(&buffer[..size]);
                 let (mut agent, now) = (agent.lock(), read_clocks());
                 agent.update_slew_offset();

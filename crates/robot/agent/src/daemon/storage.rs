@@ -1,4 +1,7 @@
-//! Stores the newest epoch, the pair keys and the site's map. A slow, full or read-only disk never delays a renewal.
+//! Stores the newest epoch, the pair keys and the site's map.
+//!
+//! After a change of epoch the agent reads no datagram until the new bundle is stored, so that no restart
+//! returns to keys that it has stopped trusting (R11). Otherwise a faulty disk never delays a renewal.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,7 +10,7 @@ use std::time::Duration;
 use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
 use qlease_core::site_map::SiteMap;
-use qlease_core::{Digest, Epoch, TrustBundle};
+use qlease_core::{Digest, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
 use super::agent::SharedAgent;
@@ -27,6 +30,7 @@ pub(super) struct StateWriter {
     directory: StateDirectory,
     stored: Snapshot,
     /// Whether the bundle may be only in `trust_bundle_file`, which an older one can replace (R11).
+    /// On a full disk, each later write also needs the space of the file that it replaces.
     needs_bundle_copy: bool,
 }
 
@@ -48,12 +52,13 @@ impl StateWriter {
         let stored = create_snapshot(agent);
         Self {
             directory,
-            needs_bundle_copy: stored.trust_bundle.epoch > Epoch(0),
+            needs_bundle_copy: true,
             stored,
         }
     }
 
     /// Writes changes after each epoch change, periodically, and when `shutdown` completes.
+    /// Sets `is_epoch_stored` once the robot's bundle is durable.
     pub(super) async fn persist_state(
         mut self,
         agent: &SharedAgent,
@@ -62,11 +67,9 @@ impl StateWriter {
         let mut shutdown = pin!(shutdown);
         let mut is_running = true;
         // `write_changes` repeats this, and reports a failure.
-        let task = tokio::task::spawn_blocking(move || {
-            self.directory.reserve_bundle_space().ok();
-            self
-        });
-        self = task.await.expect("writing a file does not panic");
+        (_, self) = self
+            .run_blocking(|writer| writer.directory.reserve_bundle_space())
+            .await;
         while is_running {
             let has_failed = agent.lock().storage_error.is_some();
             let interval = if has_failed {
@@ -81,25 +84,54 @@ impl StateWriter {
                 () = tokio::time::sleep(interval) => {}
             }
             let current = create_snapshot(agent);
-            let task = tokio::task::spawn_blocking(move || (self.write_changes(current), self));
-            let result;
-            (result, self) = task.await.expect("writing a file does not panic");
+            let (bundle, has_grant) = (current.trust_bundle.clone(), current.has_grant);
+            let mut result;
+            (result, self) = self
+                .run_blocking(move |writer| writer.write_bundle(bundle, has_grant))
+                .await;
+            if result.is_ok() {
+                if *agent.lock().robot.get_trust_bundle() == current.trust_bundle {
+                    agent.is_epoch_stored.send_replace(true);
+                }
+                (result, self) = self
+                    .run_blocking(|writer| writer.write_changes(current))
+                    .await;
+            } else if !*agent.is_epoch_stored.borrow() {
+                tracing::error!(
+                    "cannot store the new trust bundle, so the robot renews no lease; repair state_directory"
+                );
+            }
             record_error(agent, result.err());
         }
     }
 
-    fn write_changes(&mut self, current: Snapshot) -> Result<(), ConfigError> {
+    async fn run_blocking<T: Send + 'static>(
+        mut self,
+        write: impl FnOnce(&mut Self) -> T + Send + 'static,
+    ) -> (T, Self) {
+        let task = tokio::task::spawn_blocking(move || (write(&mut self), self));
+        task.await.expect("writing a file does not panic")
+    }
+
+    fn write_bundle(
+        &mut self,
+        bundle: Arc<TrustBundle>,
+        has_grant: bool,
+    ) -> Result<(), ConfigError> {
         // A bundle of the wrong cluster must not erase the newest epoch of the right one (R11).
-        let is_confirmed =
-            current.has_grant || current.trust_bundle.cluster == self.stored.trust_bundle.cluster;
-        if (is_confirmed && current.trust_bundle != self.stored.trust_bundle)
-            || (current.has_grant && self.needs_bundle_copy)
+        let is_confirmed = has_grant || bundle.cluster == self.stored.trust_bundle.cluster;
+        if (is_confirmed && bundle != self.stored.trust_bundle)
+            || (has_grant && self.needs_bundle_copy)
         {
-            self.directory.write_trust_bundle(&current.trust_bundle)?;
+            self.directory.write_trust_bundle(&bundle)?;
             self.needs_bundle_copy = false;
-            tracing::info!(epoch = %current.trust_bundle.epoch, "stored a new epoch");
-            self.stored.trust_bundle = current.trust_bundle;
+            tracing::info!(epoch = %bundle.epoch, "stored a new epoch");
+            self.stored.trust_bundle = bundle;
         }
+        Ok(())
+    }
+
+    fn write_changes(&mut self, current: Snapshot) -> Result<(), ConfigError> {
         if current.pair_keys != self.stored.pair_keys {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
@@ -133,7 +165,7 @@ fn record_error(agent: &SharedAgent, error: Option<ConfigError>) {
     match (&storage_error, &error) {
         (None, Some(error)) => tracing::warn!(
             %error,
-            "cannot write to state_directory, so a restart loses new epochs, gateways and pair keys"
+            "cannot write to state_directory, so a restart loses gateways and pair keys, and leases end at the next change of replica keys"
         ),
         (Some(_), None) => tracing::info!("state_directory is writable again"),
         _ => {}

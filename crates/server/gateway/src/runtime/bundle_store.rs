@@ -1,6 +1,7 @@
-//! Stores the newest verified trust bundle, so that a restart trusts no replaced key again (R11).
+//! Stores each verified trust bundle before the gateway uses it, so that no restart returns to keys that
+//! it has stopped trusting (R11).
 //!
-//! A slow, full, read-only or damaged state directory is reported, and never stops a lease.
+//! A slow, full, read-only or damaged state directory is reported. It stops leases only from the next epoch on.
 
 use std::fs::File;
 use std::io;
@@ -35,41 +36,83 @@ pub(super) fn read_newest_bundle(
     })
 }
 
-/// Runs until it is dropped. Sets `attempted_epoch` after each attempt, whatever its result.
-pub(super) async fn persist_bundles(
+/// The side of [`persist_bundles`] that passes it bundles.
+pub(super) struct BundleWriter {
+    newest_bundle: watch::Sender<Arc<TrustBundle>>,
+    stored_epoch: watch::Receiver<Epoch>,
+}
+
+impl BundleWriter {
+    /// Returns the writer, and the task that serves it until it is dropped. `bundle` is from a file.
+    pub(super) fn new(
+        shared: Arc<Shared>,
+        config: GatewayConfig,
+        bundle: &TrustBundle,
+    ) -> (Self, impl Future<Output = io::Result<()>> + use<>) {
+        let (newest_bundle, bundles) = watch::channel(Arc::new(bundle.clone()));
+        let (epoch_sender, stored_epoch) = watch::channel(bundle.epoch);
+        let task = persist_bundles(shared, Arc::new(config), bundles, epoch_sender);
+        (
+            Self {
+                newest_bundle,
+                stored_epoch,
+            },
+            task,
+        )
+    }
+
+    /// Returns once the epoch of `bundle` is durable, which a faulty disk delays without limit.
+    pub(super) async fn store_bundle(&mut self, bundle: &TrustBundle) -> io::Result<()> {
+        if *self.stored_epoch.borrow() < bundle.epoch {
+            self.newest_bundle.send_replace(Arc::new(bundle.clone()));
+            let write = self.stored_epoch.wait_for(|epoch| *epoch >= bundle.epoch);
+            write.await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+}
+
+async fn persist_bundles(
     shared: Arc<Shared>,
     config: Arc<GatewayConfig>,
-    attempted_epoch: watch::Sender<Epoch>,
+    mut bundles: watch::Receiver<Arc<TrustBundle>>,
+    stored_epoch: watch::Sender<Epoch>,
 ) -> io::Result<()> {
-    let mut epochs = shared.epoch.subscribe();
     loop {
-        let (bundle, is_certified) = {
-            let catalog = shared.catalog.read();
-            let is_certified = catalog.first_certificate_time.is_some();
-            (catalog.epochs.get_current_bundle(), is_certified)
-        };
+        let bundle = bundles.borrow_and_update().clone();
         let (config, epoch) = (config.clone(), bundle.epoch);
-        let result = spawn_blocking(move || store_bundle(&config, &bundle, is_certified)).await?;
-        attempted_epoch.send_replace(epoch);
+        let is_new = epoch > *stored_epoch.borrow();
+        let is_confirmed = is_new || shared.catalog.read().first_certificate_time.is_some();
+        let stored_epoch = stored_epoch.clone();
+        let result = spawn_blocking(move || {
+            write_bundle(&config, &bundle, is_confirmed)?;
+            stored_epoch.send_replace(epoch);
+            reserve_space(&config.get_stored_bundle_file(bundle.cluster))?;
+            check_write_access(config.get_state_directory())
+        });
+        let result = result.await?;
         let had_failed = shared.storage_failures.lock().bundle;
         shared.update_storage_failures(|failures| failures.bundle = result.is_err());
         match &result {
+            Err(error) if is_new => {
+                tracing::error!(%error, %epoch, "cannot store the new trust bundle, so the gateway serves no lease; repair state_directory")
+            }
             Err(error) if !had_failed => tracing::warn!(
                 %error,
-                "cannot use state_directory, so a restart can trust replaced replica keys again"
+                "cannot use state_directory, so the gateway stops serving at the next change of replica keys"
             ),
             Ok(()) if had_failed => tracing::info!("state_directory is usable again"),
             _ => {}
         }
         let interval = result.map_or(RETRY_INTERVAL, |()| CHECK_INTERVAL);
-        timeout(interval, epochs.changed()).await.ok();
+        timeout(interval, bundles.changed()).await.ok();
     }
 }
 
-fn store_bundle(
+fn write_bundle(
     config: &GatewayConfig,
     bundle: &TrustBundle,
-    is_certified: bool,
+    is_confirmed: bool,
 ) -> Result<(), ConfigError> {
     let directory = config.get_state_directory();
     let path = config.get_stored_bundle_file(bundle.cluster);
@@ -82,10 +125,9 @@ fn store_bundle(
         .map_err(|cause| ConfigError::new(directory, cause))?;
     match config.read_stored_bundle(bundle.cluster) {
         Ok(Some(stored)) if stored.epoch >= bundle.epoch => {}
-        // The file may be of a later epoch, so the error lasts until a quorum has certified the site.
-        Err(error) if !is_certified => return Err(error),
+        // The file may be of a later epoch, so the error lasts until a quorum has confirmed `bundle`.
+        Err(error) if !is_confirmed => return Err(error),
         _ => config.write_stored_bundle(bundle)?,
     }
-    reserve_space(&path)?;
-    check_write_access(directory)
+    Ok(())
 }

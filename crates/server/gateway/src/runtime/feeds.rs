@@ -10,6 +10,7 @@ use qlease_net::{Endpoint, Identity, Protocol, ServerKey};
 use tokio::sync::{mpsc, watch};
 
 use super::Shared;
+use super::bundle_store::BundleWriter;
 use super::feed_link::{FeedInput, FeedLink};
 use super::replica_connection::HANDSHAKE_COUNT_MAX;
 use super::worker::WorkerHandle;
@@ -48,6 +49,7 @@ pub(super) async fn run_feeds(
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
     mut nonces: mpsc::Receiver<TimeNonce>,
+    mut bundle_writer: BundleWriter,
 ) -> std::io::Result<()> {
     let (event_sender, mut events) = mpsc::channel(EVENT_COUNT_MAX);
     let replicas = endpoints.into_iter().map(|endpoint| ReplicaFeed {
@@ -64,6 +66,10 @@ pub(super) async fn run_feeds(
         workers,
     };
     loop {
+        // R11: nothing of a new epoch is published before this.
+        bundle_writer
+            .store_bundle(driver.subscriber.get_bundle())
+            .await?;
         let now = read_monotonic_time();
         driver.close_wrong_links(now);
         driver.report_snapshot_progress(now);

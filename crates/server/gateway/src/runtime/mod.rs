@@ -21,7 +21,6 @@ mod worker;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use qlease_clock::read_monotonic_time;
@@ -55,9 +54,6 @@ const NONCE_QUEUE_LENGTH: usize = 16_384;
 
 /// The number of Tokio threads. With two, a large status response does not delay the feeds.
 const TASK_THREAD_COUNT: usize = 2;
-
-/// How long a stopping gateway keeps serving while it stores a new epoch.
-const BUNDLE_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Why a gateway could not start, or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -101,7 +97,6 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
         tracing::info!(site = config.site, address = %server.local_address, "gateway started");
         tokio::select! {
             () = shutdown => {
-                server.wait_for_bundle_write().await;
                 contact_store::stop_store(&server.shared).await;
                 Ok(())
             }
@@ -175,8 +170,6 @@ struct Server {
     local_address: SocketAddr,
     tasks: JoinSet<io::Result<()>>,
     shared: Arc<Shared>,
-    /// The epoch of the last attempt to store the trust bundle.
-    attempted_epoch: watch::Receiver<Epoch>,
 }
 
 impl Server {
@@ -251,12 +244,9 @@ impl Server {
             config.clone(),
             local_address,
         ));
-        let (epoch_sender, attempted_epoch) = watch::channel(bundle.epoch);
-        tasks.spawn(bundle_store::persist_bundles(
-            shared.clone(),
-            Arc::new(config.clone()),
-            epoch_sender,
-        ));
+        let (bundle_writer, writes) =
+            bundle_store::BundleWriter::new(shared.clone(), config.clone(), &bundle);
+        tasks.spawn(writes);
         contact_store::spawn_store(
             shared.clone(),
             config,
@@ -275,26 +265,13 @@ impl Server {
             shared.clone(),
             workers,
             nonces,
+            bundle_writer,
         ));
         Ok(Self {
             local_address,
             tasks,
             shared,
-            attempted_epoch,
         })
-    }
-
-    async fn wait_for_bundle_write(&mut self) {
-        let epoch = self.shared.catalog.read().epochs.get_current_epoch();
-        let write = self
-            .attempted_epoch
-            .wait_for(|attempted| *attempted >= epoch);
-        if tokio::time::timeout(BUNDLE_WRITE_TIMEOUT, write)
-            .await
-            .is_err()
-        {
-            tracing::warn!(%epoch, "storing the trust bundle timed out");
-        }
     }
 
     /// Waits until a thread or task ends, and returns the cause.
