@@ -57,7 +57,7 @@ tests:
           - { labels: '{alertname="QleaseReplicaDown"}', value: 1 }
           - { labels: '{alertname="QleaseNoFaultMargin"}', value: 1 }
 
-  - name: two replicas report a false rules version, then an activation excludes two of 0.3.0, then a third stops
+  - name: two replicas report a false rules version, then an activation excludes two outdated ones, then a third stops
     interval: 1m
     input_series:
       - { series: 'qlease_replica_attesting{instance="0"}', values: 1x7 0 }
@@ -73,6 +73,8 @@ tests:
       - { series: 'qlease_replica_supported_rules_version{instance="2"}', values: 4x8 }
       - { series: 'qlease_replica_supported_rules_version{instance="3"}', values: 4x8 }
       - { series: 'qlease_replica_supported_rules_version{instance="4"}', values: 4x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="5"}', values: 3x8 }
+      - { series: 'qlease_replica_supported_rules_version{instance="6"}', values: 3x8 }
       - { series: 'qlease_replica_rules_version{instance="0"}', values: 3x3 4x4 }
       - { series: 'qlease_replica_rules_version{instance="1"}', values: 3x3 4x4 }
       - { series: 'qlease_replica_rules_version{instance="2"}', values: 3x3 4x4 }

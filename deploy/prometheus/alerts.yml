@@ -4,10 +4,9 @@ groups:
   - name: qlease-replicas
     rules:
       # Replicas that cannot follow the log, because they lack the rules version that three report as active.
-      # Release 0.3.0 supports version 3, exports neither gauge, and reports that it attests.
       - record: qlease:outdated_replica_rules_version
         expr: >-
-          (qlease_replica_supported_rules_version or qlease_replica_attesting * 0 + 3)
+          qlease_replica_supported_rules_version
             < scalar(min(topk(3, qlease_replica_rules_version)) and count(qlease_replica_rules_version) >= 3)
       - record: qlease:attesting_replicas
         expr: >-

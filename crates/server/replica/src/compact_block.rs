@@ -1,6 +1,6 @@
 //! A block that refers to decisions by name.
 //!
-//! A name is the hash of a signed decision, or before rules version 3 its digest.
+//! A name is the hash of a signed decision.
 //!
 //! Clients send each decision to every replica, so a full block mostly repeats what its receivers
 //! hold: 19 MB/s from the proposer at 1,200 decisions a second (`journal/scale.md`). This is only

@@ -30,7 +30,7 @@ pub const V2_PAYLOAD_DECISION_COUNT_MAX: usize = 512;
 pub const ANNOUNCEMENT_COUNT_MAX: usize = 128;
 
 /// Added to a sequence, gives the index of a chunk with the audit log entries from there on. No
-/// snapshot has such a chunk, so replicas of earlier releases ignore the request.
+/// snapshot has such a chunk.
 pub const AUDIT_ENTRIES_FLAG: u32 = 1 << 31;
 
 /// A message from one replica to another. Any message may be lost; the protocol repeats it.
@@ -88,7 +88,7 @@ pub enum PeerMessage {
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAYLOAD_DECISION_COUNT_MAX>")]
         known: Vec<Digest>,
     },
-    /// The sender's approval of the next rules version. Only for a peer that supports version 2.
+    /// The sender's approval of the next rules version.
     ActivationApproval(Approval),
     /// Asks for the response to the sender's next request in segments, unless it is small.
     OpenTransfer {
@@ -115,8 +115,7 @@ pub enum PeerMessage {
     ),
     /// Requests a batch of [`Self::EpochChange`], from the one that closes this epoch.
     GetEpochChanges(Epoch),
-    /// Requests a committed block whose decisions the sender probably holds. Like all later variants,
-    /// it needs rules version 3.
+    /// Requests a committed block whose decisions the sender probably holds.
     GetCompactBlock {
         /// The block's height.
         height: Height,
@@ -170,16 +169,16 @@ fn read_decisions<R: io::Read>(reader: &mut R) -> io::Result<Vec<SignedDecision>
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Nonce(pub [u8; 16]);
 
-/// Starts a nonce whose next byte is the newest rules version of its creator. Replicas that know
-/// only version 1 accept no further field in a heartbeat, and their nonces are entirely random.
+/// Starts a nonce whose next byte is the newest rules version of its creator. Replicas of two
+/// releases exchange heartbeats during an upgrade, so a heartbeat cannot get a field for it.
 const NONCE_VERSION_PREFIX: [u8; 4] = *b"rule";
 
 impl Nonce {
     /// Returns whether the creator of the nonce reports support for `version`, and with it for the
     /// peer messages of that release.
     pub fn supports_rules(&self, version: RulesVersion) -> bool {
-        let remainder = self.0.strip_prefix(&NONCE_VERSION_PREFIX);
-        remainder.map_or(RulesVersion::V1.into(), |bytes| bytes[0]) >= u8::from(version)
+        self.0[NONCE_VERSION_PREFIX.len()] >= u8::from(version)
+            && self.0.starts_with(&NONCE_VERSION_PREFIX)
     }
 
     pub(crate) fn generate(rng: &mut impl Rng) -> Self {

@@ -18,8 +18,7 @@ use crate::storage::{StorageError, Table, View, Write};
 /// A response ends with the entry that reaches this size in bytes.
 const RESPONSE_SIZE: usize = 256 << 10;
 
-/// After this many requests in a row without a new entry, a snapshot is requested too. Peers of
-/// earlier releases serve only that.
+/// After this many requests in a row without a new entry, a snapshot is requested too.
 const FAILURE_COUNT_MAX: u32 = 12;
 
 /// How an incomplete audit log is fetched.

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use qlease_consensus::{CommitCertificate, CommittedBlock};
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
-use qlease_registry::RulesVersion;
 
 use super::block_store::{SYNC_RESPONSE_BYTES, read_blocks_up_to};
 use super::context::Context;
@@ -96,8 +95,8 @@ impl BlockSync {
             self.next_request_at = now + COMMIT_WAIT * u32::from(get_lead(0) == 1);
             // A Byzantine peer's height must not decide the form.
             let lead = get_lead(context.options.trust_bundle.get_fault_count_max());
-            let is_compact = state.registry.get_rules_version() >= RulesVersion::V3
-                && lead < COMPACT_BLOCK_COUNT_MAX.min(mempool.iter_decisions().len() as u64);
+            let is_compact =
+                lead < COMPACT_BLOCK_COUNT_MAX.min(mempool.iter_decisions().len() as u64);
             self.stage = if is_compact {
                 Stage::Hashes
             } else {

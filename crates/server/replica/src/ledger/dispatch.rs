@@ -308,7 +308,7 @@ impl Ledger {
                 mark.progress.height
             ))?;
         }
-        // A rejoining replica of an earlier release sends marks although it has signed nothing.
+        // A rejoining replica has signed nothing, so no mark of it may prove a rollback.
         if !heartbeat.is_rejoining {
             self.context
                 .progress_record
@@ -338,7 +338,7 @@ impl Ledger {
         }
         announced.truncate(ANNOUNCEMENT_COUNT_MAX);
         self.mempool.add_holder(now, peer, &announced);
-        if self.can_report_holdings() {
+        if self.activity.is_active() {
             // The peer has lost a report, or holds the decision with another signature.
             let mut held = announced.clone();
             held.retain(|digest| self.mempool.get_decision(digest).is_some());

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId, SiteId};
 use qlease_registry::{
     BACKLOG_SIZE_MAX, DECISION_SIZE_MAX, DecisionDigest, DecisionRecord, KeyRegistration, Outcome,
-    Registry, Rejection, RulesVersion, SignedDecision, VerifiedDecision, VerifiedSignatures,
+    Registry, Rejection, SignedDecision, VerifiedDecision, VerifiedSignatures,
 };
 
 use self::backlog::{BacklogEntry, BacklogWindow};
@@ -136,13 +136,11 @@ impl Mempool {
             );
         }
         let hash = decision.get_hash();
-        // Before rules version 3, peers report only bulk decisions on arrival.
-        let is_available = rules_version < RulesVersion::V3 && !demand.is_bulk();
         let pending = PendingDecision {
             decision,
             demand,
             received_at: now,
-            available_at: is_available.then_some(now),
+            available_at: None,
             holder_bits: 0,
             name: if is_from_replica { digest } else { hash },
             quorum_size: registry.get_trust_bundle().get_quorum_size(),

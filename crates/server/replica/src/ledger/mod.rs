@@ -63,7 +63,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use qlease_core::{Digest, MonotonicTime, ReplicaId, TrustBundle};
-use qlease_registry::{Registry, ReplicaStatus, Response, RulesVersion};
+use qlease_registry::{ReplicaStatus, Response};
 
 use self::activation::Activation;
 use self::activity::{Activity, Inactivity};
@@ -201,7 +201,8 @@ impl Ledger {
             &self.reconfiguration,
         );
         self.mempool.release_oldest_decisions(now);
-        let is_enabled = self.can_report_holdings();
+        // A replica that cannot vote must not count towards a quorum of holders.
+        let is_enabled = self.activity.is_active();
         self.holding_reporter
             .send_reports(&mut self.context, &self.mempool, now, is_enabled);
         self.bulk.advance_distribution(
@@ -383,7 +384,6 @@ impl Ledger {
         let Some(log) = self.phase.get_log_mut() else {
             return Ok(());
         };
-        let rules_version = log.state.registry.get_rules_version();
         let messages = self.agreement.advance_consensus(
             &mut self.context,
             log,
@@ -399,18 +399,11 @@ impl Ledger {
             self.proposal_transfer.send_consensus_message(
                 &mut self.context,
                 &self.mempool,
-                rules_version,
                 recipients,
                 message,
             );
         }
         Ok(())
-    }
-
-    /// A replica that cannot vote must not count towards a quorum of holders.
-    fn can_report_holdings(&self) -> bool {
-        self.activity.is_active()
-            && self.phase.get_registry().map(Registry::get_rules_version) >= Some(RulesVersion::V3)
     }
 
     fn find_inactivity(&self) -> Option<Inactivity> {

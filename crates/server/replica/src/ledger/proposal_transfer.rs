@@ -24,7 +24,7 @@ const WAITING_PROPOSAL_COUNT_MAX: usize = 4;
 #[derive(Default)]
 pub(super) struct ProposalTransfer {
     /// The last proposal that this replica sent, for peers that cannot expand it.
-    last_proposal: Option<(Message, RulesVersion)>,
+    last_proposal: Option<Message>,
     /// Oldest first.
     waiting: BTreeMap<ReplicaId, VecDeque<(CompactProposal, UploadWait)>>,
 }
@@ -34,12 +34,11 @@ impl ProposalTransfer {
         &mut self,
         context: &mut Context,
         mempool: &Mempool,
-        rules_version: RulesVersion,
         recipients: Vec<ReplicaId>,
         message: Message,
     ) {
         if matches!(message, Message::Proposal { .. }) {
-            self.last_proposal = Some((message.clone(), rules_version));
+            self.last_proposal = Some(message.clone());
         }
         let mut inline_size = 0;
         let message = compact_message(message, |signed| {
@@ -48,11 +47,8 @@ impl ProposalTransfer {
                 && !pending.is_held_by_quorum()
                 && inline_size + pending.demand.size <= INLINE_SIZE_MAX;
             inline_size += usize::from(is_inline) * pending.demand.size;
-            match &pending.decision {
-                _ if is_inline => None,
-                held if rules_version < RulesVersion::V3 => Some(held.get_digest()),
-                held => (held.get_signed() == signed).then(|| held.get_hash()),
-            }
+            let held = &pending.decision;
+            (!is_inline && held.get_signed() == signed).then(|| held.get_hash())
         });
         context.outbox.send_frame(
             recipients.into_iter().map(LinkId::Replica),
@@ -66,19 +62,13 @@ impl ProposalTransfer {
         block_digest: Digest,
         known: Vec<Digest>,
     ) -> Option<PeerMessage> {
-        let (message @ Message::Proposal { proposal, .. }, rules_version) =
-            self.last_proposal.as_ref()?
-        else {
+        let message @ Message::Proposal { proposal, .. } = self.last_proposal.as_ref()? else {
             return None;
         };
         let known = BTreeSet::from_iter(known);
-        let compute_name = match *rules_version {
-            version if version < RulesVersion::V3 => SignedDecision::compute_digest,
-            _ => SignedDecision::compute_hash,
-        };
         (proposal.statement.claim.get_block_digest() == Some(block_digest)).then(|| {
             compact_message(message.clone(), |signed| {
-                Some(compute_name(signed)).filter(|name| known.contains(name))
+                Some(signed.compute_hash()).filter(|name| known.contains(name))
             })
         })
     }

@@ -181,20 +181,21 @@ fn one_intact_copy_of_each_entry_repairs_all_replicas_despite_false_copies() {
 }
 
 #[test]
-fn empty_disk_gets_the_audit_log_from_a_single_peer_and_damage_is_repaired_by_earlier_releases() {
-    for has_old_peers in [false, true] {
+fn empty_disk_gets_the_audit_log_from_a_single_peer_and_a_snapshot_repairs_damage_if_requests_for_entries_fail()
+ {
+    for drops_entry_requests in [false, true] {
         let mut cluster = create_cluster_with_log();
         cluster.filter = Box::new(move |sender, _, message| match message {
-            PeerMessage::GetChunk { index } if has_old_peers => *index < AUDIT_ENTRIES_FLAG,
-            PeerMessage::Manifest(manifest) if !has_old_peers => {
+            PeerMessage::GetChunk { index } if drops_entry_requests => *index < AUDIT_ENTRIES_FLAG,
+            PeerMessage::Manifest(manifest) if !drops_entry_requests => {
                 sender == 0 || manifest.chunk_hashes.len() > 1
             }
-            PeerMessage::Chunk(chunk) if !has_old_peers => {
+            PeerMessage::Chunk(chunk) if !drops_entry_requests => {
                 sender == 0 || chunk.table != Table::Audit
             }
             _ => true,
         });
-        if has_old_peers {
+        if drops_entry_requests {
             damage_entry(&mut cluster, 6, 2);
         } else {
             cluster.replicas[6].disk.contents = MemoryStorage::default();
