@@ -12,4 +12,4 @@ gateways behind other addresses, so an operator on a management network sees no 
 
 **Cost.** One more read of the gateway directory for each command, and for each change that the console sees.
 
-**Test.** `testing/regressions/reports/added-gateway-makes-robots-silent-for-operator.py`.
+**Test.** `testing/system/test_robot_modes.py`.

@@ -11,4 +11,4 @@ reason.
 
 **Cost.** None.
 
-**Test.** `testing/regressions/reports/agent-started-without-quorum-says-starting.py`.
+**Test.** `testing/system/test_robot_modes.py`.

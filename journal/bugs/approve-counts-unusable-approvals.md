@@ -11,5 +11,5 @@
   version. The count includes only present administrators.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (an administrator approves valid proposals).
-- **Test:** `testing/regressions/reports/approve-counts-unusable-approvals.py`.
+- **Test:** `testing/system/test_approvals.py`.
 - Status: fixed

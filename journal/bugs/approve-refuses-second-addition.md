@@ -8,7 +8,7 @@
   `crates/qlease/src/commands/client/decision.rs` requires the current configuration version. `change_configuration` in
   `crates/protocol/registry/src/block.rs` also accepts an addition whose version only other additions have followed.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (both approvals precede the first submission). Release 0.3.0 passes.
-- **Test:** `testing/regressions/reports/approve-refuses-second-addition.py`.
+- **Test:** `testing/system/test_approvals.py`.
 - **Fix:** an older addition can be approved while its operator can still be added. The client cannot tell whether only additions
   followed, so the message states that condition, and `decision submit` reports the cluster's verdict.
 - **Status:** fixed

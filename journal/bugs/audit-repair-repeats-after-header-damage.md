@@ -12,5 +12,5 @@
   directly after its repair, as when the segment was deleted.
 - **Cost:** one read for each repair response.
 - **Runs:** 3 of 3 with the trigger, and 0 of 3 with `--control` (a flipped bit in an entry).
-- **Test:** `testing/regressions/storage/audit-repair-repeats-after-header-damage.py`.
+- **Test:** `testing/system/test_replica_disks.py`.
 - Status: fixed

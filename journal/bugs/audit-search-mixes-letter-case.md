@@ -12,5 +12,5 @@
   the search still ignores letter case, which finds a mistyped name.
 - **Cost:** one more read for each of the two conditions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the names are `amr-2` and `eve`).
-- **Test:** `testing/regressions/reports/audit-search-mixes-letter-case.py`.
+- **Test:** `testing/system/test_histories.py`.
 - Status: fixed

@@ -14,4 +14,4 @@
   3. The measurement lowers each robot's proof times by the step. `handle_proof` in `peer/receive.rs` refuses them until they exceed
      `mailbox.proof_time`, which the robots raised on their old bounds until the measurement.
 - **Fix:** Not attempted.
-- **Test:** `testing/regressions/gateway/backward-step-triples-slowdown.py`
+- **Test:** `testing/system/test_clock_steps.py`

@@ -27,8 +27,8 @@
   Robots wait for their periodic measurement, as before,
   after a step of under 300 ms, or if their own wall clocks were not corrected.
 - **Cost:** one more measurement per robot after such a step.
-- **Test:** `testing/regressions/gateway/corrected-replica-clocks-slow-robots.py` has the first case.
+- **Test:** `testing/system/test_clock_steps.py` has the first case.
   `r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired` in `renewal/clock.rs` has steps of 0.4 to 20 s.
-  `testing/regressions/gateway/wrong-robot-clock-hides-backward-step.py` shows the remainder with wrong robot clocks, and is expected to fail.
+  `testing/system/test_clock_steps.py` shows the remainder with wrong robot clocks, and is expected to fail.
   So is `robot_that_restarts_after_a_small_backward_step_trusts_its_peer` in `tests/renewal/clock_steps.rs`, for a step of 280 ms:
   the peer's proofs are 158 ms above the restarted robot's upper bound.

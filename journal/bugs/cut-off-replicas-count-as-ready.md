@@ -15,5 +15,5 @@ attestation keys missing it began an epoch that could never close. It now needs 
 
 **Cost.** With three replicas down, the other four no longer count as ready. They sign as before.
 
-**Tests.** `testing/regressions/storage/cut-off-replicas-count-as-ready.py` and `rotation-without-closing-quorum-stops-cluster.py`, `lost_links_reduce_the_ready_count_and_the_fault_margin` in the client, and
+**Tests.** `testing/system/test_replica_links.py` and `testing/system/test_replica_keys.py`, `lost_links_reduce_the_ready_count_and_the_fault_margin` in the client, and
 `replica_that_stays_behind_its_peers_is_recovering` in the simulation.

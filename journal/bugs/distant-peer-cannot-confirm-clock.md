@@ -13,6 +13,6 @@
   a symmetric path, and never above 1 s. Accepting more would weaken R7. `docs/deployment.md` allows any round trip to two of the six peers,
   so the promise is still broken above 800 ms. `status` does not name such a link.
 - **Cost:** none.
-- **Test:** `testing/regressions/storage/distant-peer-cannot-confirm-clock.py`, and
+- **Test:** `testing/system/test_replica_links.py`, and
   `r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples` in `attester/clock_monitor.rs`.
-  `testing/regressions/storage/long-round-trip-prevents-attestation.py` shows the remainder at 1.1 s, and is expected to fail.
+  `testing/system/test_replica_links.py` shows the remainder at 1.1 s, and is expected to fail.

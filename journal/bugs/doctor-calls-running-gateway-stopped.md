@@ -10,4 +10,4 @@ Status: fixed. Found by a model that wrote none of the code.
 
 **Cost.** None.
 
-**Test.** `testing/regressions/reports/doctor-calls-running-gateway-stopped.py`.
+**Test.** `testing/system/test_doctor.py`.

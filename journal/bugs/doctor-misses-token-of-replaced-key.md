@@ -10,5 +10,5 @@
 - **Fix:** tokens are matched to operators by the creator's key fingerprint, in `doctor` and in `operator remove`.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the new key has another name).
-- **Test:** `testing/regressions/reports/doctor-misses-token-of-replaced-key.py`.
+- **Test:** `testing/system/test_doctor.py`.
 - Status: fixed

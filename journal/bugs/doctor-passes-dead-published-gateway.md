@@ -8,4 +8,4 @@
 - **Fix:** With a quorum, it also requests a lease at each published address that `[gateways]` lacks. No answer is a warning and not a failure,
   because the operator's host need not reach the robots' network.
 - **Cost:** Two reads, and 5 s if an address does not answer. An address that only robots can reach gives a warning on every run.
-- **Test:** `testing/regressions/reports/doctor-passes-dead-published-gateway.py`
+- **Test:** `testing/system/test_doctor.py`

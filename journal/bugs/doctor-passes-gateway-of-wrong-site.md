@@ -11,4 +11,4 @@ change of the protocol. Where the operator's host cannot reach the UDP port, onl
 
 **Cost.** `doctor` takes up to 5 s longer if a gateway does not answer over UDP.
 
-**Test.** `testing/regressions/reports/doctor-passes-gateway-of-wrong-site.py`.
+**Test.** `testing/system/test_doctor.py`.

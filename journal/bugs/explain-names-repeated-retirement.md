@@ -10,5 +10,5 @@
 - **Fix:** the finding names the oldest retirement since the last enrolment or release.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second retirement).
-- **Test:** `testing/regressions/reports/explain-names-repeated-retirement.py`.
+- **Test:** `testing/system/test_histories.py`.
 - Status: fixed

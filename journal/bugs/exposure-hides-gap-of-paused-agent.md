@@ -11,5 +11,5 @@
 - **Fix:** after 10 s without a call, the log ends the interval at the last call, so no report covers the pause.
 - **Cost:** a pause of under 10 s still counts as covered, which is within the stated accuracy of 30 s.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent is killed and restarted).
-- **Test:** `testing/regressions/reports/exposure-hides-gap-of-paused-agent.py`.
+- **Test:** `testing/system/test_contact_lists.py`.
 - Status: fixed

@@ -12,5 +12,5 @@
 - **Fix:** that of `contacts-hide-gap-in-suspect-reports`, which is the same bug.
 - **Cost:** see there.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent keeps running).
-- **Test:** `testing/regressions/reports/exposure-hides-gap-of-suspect.py`.
+- **Test:** `testing/system/test_contact_lists.py`.
 - Status: fixed

@@ -12,5 +12,5 @@
   near contact and opens an approaching one.
 - **Cost:** a robot that has passed is treated like any other approaching robot.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the robot is in neither list for 5 s in between).
-- **Test:** `testing/regressions/reports/exposure-lists-departed-neighbour.py`.
+- **Test:** `testing/system/test_contact_lists.py`.
 - Status: fixed

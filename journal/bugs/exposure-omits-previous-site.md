@@ -12,5 +12,5 @@
 - **Fix:** every site is asked whatever the history holds, and a warning names each site without configured gateways.
 - **Cost:** one more read, for the list of sites.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (one label change, and both sites configured).
-- **Test:** `testing/regressions/reports/exposure-omits-previous-site.py`.
+- **Test:** `testing/system/test_contact_lists.py`.
 - Status: fixed

@@ -12,5 +12,5 @@
 - **Cost:** one wake-up a second in an idle thread. After a pause, a report can arrive one retransmission later. A delay in the network, or a
   pause that also stops the gateway's clock, is still not measured.
 - **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control`.
-- **Script:** `testing/regressions/reports/exposure-shifts-contact-after-gateway-pause.py`.
+- **Script:** `testing/system/test_contact_lists.py`.
 - Status: fixed

@@ -10,4 +10,4 @@
 
 **Cost.** Nothing measurable: one file check at each start.
 
-**Tests.** `testing/regressions/storage/failed-init-replica-cannot-be-repeated.py`, and `emptied_disk_is_never_initialized_again`.
+**Tests.** `testing/system/test_replica_disks.py`, and `emptied_disk_is_never_initialized_again`.

@@ -11,4 +11,4 @@ reports was rejected, because a compromised one could prolong that for ever.
 
 **Cost.** If the former gateway is already off, silent robots count as unknown for those three minutes.
 
-**Test.** `testing/regressions/reports/gateway-replacement-reports-robots-silent.py`.
+**Test.** `testing/system/test_robot_modes.py`.

@@ -17,6 +17,6 @@
   that claims to be ready blocks the replacement until it is stopped.
 - **Runs:** 1 of 1 with the upgrade. The script damages one entry on all replicas instead: 3 of 3, and 0 of 3 with `--control` (one
   intact copy).
-- **Test:** `testing/regressions/storage/lost-audit-entry-blocks-replacement.py`.
+- **Test:** `testing/system/test_replica_disks.py`.
   It also starts the new replica, and needs its vote. A test in `health.rs` covers the cases that must still be refused.
 - Status: fixed

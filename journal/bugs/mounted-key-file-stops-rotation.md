@@ -10,4 +10,4 @@
 
 **Cost.** The retired key stays in the mounted secret until its owner deletes that.
 
-**Test.** `testing/regressions/storage/mounted-key-file-stops-rotation.py`.
+**Test.** `testing/system/test_replica_keys.py`.

@@ -11,4 +11,4 @@ first saved revocation and a robot's key had the same gap.
 
 **Cost.** One `fsync` for each new directory.
 
-**Test.** `testing/regressions/storage/new-directory-never-synced.py` checks the system calls. No real power loss was run.
+**Test.** `testing/system/test_replica_disks.py` checks the system calls. No real power loss was run.

@@ -14,4 +14,4 @@ decision's result in the state. The request is a chunk request with a reserved i
 
 **Cost.** The background pass of [the audit gap's fix](stale-manifest-leaves-audit-gap.md).
 
-**Tests.** `testing/regressions/storage/one-read-ends-three-replicas.py`, and `damaged_entries_stop_no_replica_and_are_repaired` in the simulation.
+**Tests.** `testing/system/test_replica_disks.py`, and `damaged_entries_stop_no_replica_and_are_repaired` in the simulation.

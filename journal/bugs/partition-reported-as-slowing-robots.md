@@ -12,4 +12,4 @@
 - **Fix:** if five replicas attest without a quorum, `status` and `doctor` say that leases and peer trust can continue, and count the sites
   with an overdue revocation. The runbook, the console's banner and `QleaseQuorumLost` made the same claim, and now state the condition.
 - **Cost:** none. The exit codes are unchanged.
-- **Test:** `testing/regressions/storage/partition-reported-as-slowing-robots.py`
+- **Test:** `testing/system/test_replica_links.py`

@@ -13,6 +13,6 @@
   A header that is damaged after the last append still fails the next start.
 - **Cost:** one cached read of 24 bytes for each append.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (the same damage without the header's 24 bytes).
-- **Test:** `testing/regressions/storage/repaired-replica-cannot-restart.py`.
+- **Test:** `testing/system/test_replica_disks.py`.
   `an_append_repairs_the_header_of_the_audit_segment` in the replica's `tests/storage.rs` covers the storage alone.
 - Status: fixed

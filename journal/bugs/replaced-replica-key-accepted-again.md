@@ -15,4 +15,4 @@ the keys that came and went before its activation, for which the two checks abov
 
 **Cost.** A replacement downloads about 31 kB for each epoch so far, and each epoch adds about seven fingerprints to the state.
 
-**Tests.** `testing/regressions/storage/replaced-replica-key-accepted-again.py`, `from_rules_version_4_no_replica_gets_a_key_of_an_earlier_epoch` in the registry, and `r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch` in the simulation.
+**Tests.** `testing/system/test_replica_keys.py`, `from_rules_version_4_no_replica_gets_a_key_of_an_earlier_epoch` in the registry, and `r11_no_replica_accepts_a_replacement_with_a_key_of_an_earlier_epoch` in the simulation.

@@ -11,4 +11,4 @@
 - **Fix:** a replica registers only a key that the running process has generated. It uses a key from the directory only if the log already
   has it as this replica's. That needs no record of the identity under which a file was made. The predecessor's file stays, unused.
 - **Cost:** a restart between generating a key and its registration leaves one more unused key file.
-- **Test:** `testing/regressions/storage/replacement-reuses-suspect-next-key.py`.
+- **Test:** `testing/system/test_replica_keys.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Nothing measurable: only the error path changes.
 
-**Tests.** `testing/regressions/storage/replica-panics-on-truncated-database.py`, and cuts at page boundaries in `damage_to_any_page_is_reported_or_changes_no_record`.
+**Tests.** `testing/system/test_replica_disks.py`, and cuts at page boundaries in `damage_to_any_page_is_reported_or_changes_no_record`.

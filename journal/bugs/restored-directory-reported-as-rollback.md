@@ -10,4 +10,4 @@
 
 **Cost.** Nothing measurable: only a heartbeat's content changes.
 
-**Tests.** `testing/regressions/storage/restored-directory-reported-as-rollback.py`, and `r6_start_without_the_data_directory_does_not_make_it_count_as_rolled_back` in the simulation.
+**Tests.** `testing/system/test_replica_disks.py`, and `r6_start_without_the_data_directory_does_not_make_it_count_as_rolled_back` in the simulation.

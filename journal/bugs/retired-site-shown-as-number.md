@@ -12,5 +12,5 @@
   directory of open sites, so they still refuse a retired one.
 - **Cost:** two more reads for those descriptions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the site is not retired).
-- **Test:** `testing/regressions/reports/retired-site-shown-as-number.py`.
+- **Test:** `testing/system/test_histories.py`.
 - Status: fixed

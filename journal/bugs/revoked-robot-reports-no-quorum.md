@@ -10,4 +10,4 @@ Status: fixed. Found by a model that wrote none of the code.
 
 **Cost.** None.
 
-**Test.** `testing/regressions/reports/revoked-robot-reports-no-quorum.py`.
+**Test.** `testing/system/test_robot_modes.py`.

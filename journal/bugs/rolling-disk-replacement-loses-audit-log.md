@@ -15,4 +15,4 @@ still counts such replicas, so the recovery playbook does not take a working clu
 **Cost.** After an empty disk, a replica is ready only after the download and one pass over the log at up to 64 MB/s. It attests as early as before.
 A replica of the previous release reports its audit log only in `qlease_replica_audit_log_complete`.
 
-**Tests.** `testing/regressions/storage/rolling-disk-replacement-loses-audit-log.py`, and `replica_attests_but_is_recovering_until_it_has_the_audit_log` in the simulation.
+**Tests.** `testing/system/test_replica_links.py`, and `replica_attests_but_is_recovering_until_it_has_the_audit_log` in the simulation.

@@ -10,4 +10,4 @@
 
 **Cost.** One status request before a rotation.
 
-**Test.** `testing/regressions/storage/rotation-without-closing-quorum-stops-cluster.py`.
+**Test.** `testing/system/test_replica_keys.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A measurement lowered the upper bound on true time, but nothing lowered the lower one, which dates key proofs.
 - **Fix:** A measurement whose upper bound is below the stored lower bound replaces that bound.
 - **Cost:** Nothing: a lower bound that falls only shortens the robot's own proofs.
-- **Test:** `testing/regressions/storage/shared-clock-step-ends-peer-trust.py`.
+- **Test:** `testing/system/test_clock_steps.py`.

@@ -13,5 +13,5 @@
   minimum moves so that the delay equals that round trip less the shortest one. Probes give the round trip on UDP, and time requests on TCP.
 - **Cost:** None on the wire. A step still throttles the feeds until the next probe and 5 s more, so for up to 17 s without a loss. Where UDP is
   blocked, that lasts until a robot asks for the time.
-- **Test:** `testing/regressions/gateway/shared-clock-step-throttles-feeds.py` on UDP, and
+- **Test:** `testing/system/test_clock_steps.py` on UDP, and
   `time_request_ends_the_throttling_of_tcp_feeds_after_a_shared_clock_step` in `crates/server/gateway/tests/core/filters.rs`.

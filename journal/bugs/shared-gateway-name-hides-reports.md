@@ -13,4 +13,4 @@ suffices.
 
 **Cost.** One connection for each address.
 
-**Test.** `testing/regressions/reports/shared-gateway-name-hides-reports.py`.
+**Test.** `testing/system/test_robot_modes.py`.

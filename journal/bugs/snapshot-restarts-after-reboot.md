@@ -11,4 +11,4 @@ two releases different manifests. A download still starts again if the outage ou
 
 **Cost.** Peers may hold the pages and the write buffer of one snapshot for each absent replica during 256 blocks, as they already did in a burst.
 
-**Test.** `testing/regressions/storage/snapshot-restarts-after-reboot.py`.
+**Test.** `testing/system/test_replica_links.py`.

@@ -12,4 +12,4 @@ genesis to the head in the state. It also runs on complete logs, so a gap from a
 
 **Cost.** The ledger's thread hashes 512 KiB every 250 ms during a pass, which takes about 2 ms by estimate. A pass follows each start, and repeats an hour after it ends.
 
-**Tests.** `testing/regressions/storage/stale-manifest-leaves-audit-gap.py`, and `missing_or_false_entry_of_a_complete_log_is_fetched_again` in the simulation.
+**Tests.** `testing/system/test_replica_links.py`, and `missing_or_false_entry_of_a_complete_log_is_fetched_again` in the simulation.

@@ -9,4 +9,4 @@
   `FETCH_TIMEOUT`, 10 s, and `GatewayPoller` discards the previous response after one poll.
 - **Fix:** the console resolves the name in each poll and runs one fetch for each IP address. A slow response still has 10 s.
 - **Cost:** for a name with both IP versions, the slower version's fetch now runs to its end, so the reports can cross the uplink twice.
-- **Test:** `testing/regressions/reports/stopped-gateway-delays-console-modes.py`.
+- **Test:** `testing/system/test_robot_modes.py`.

@@ -19,4 +19,4 @@ Logs from the previous release are covered from their first start on.
 
 **Cost.** One unsynced write of 4.5 KiB whenever a replica's or a peer's progress changes, and at most four background syncs a second. An idle replica does neither. The previous release ignores the file.
 
-**Tests.** `testing/regressions/storage/truncated-logs-lose-revocation.py`, and `damaged_logs.rs` in the simulation, which flips, zeroes and cuts each of the three files at many offsets.
+**Tests.** `testing/system/test_replica_disks.py`, and `damaged_logs.rs` in the simulation, which flips, zeroes and cuts each of the three files at many offsets.

@@ -10,4 +10,4 @@
 
 **Cost.** That of the progress record.
 
-**Tests.** `testing/regressions/storage/vote-log-salt-error-forgets-votes.py`, and `r6_damage_at_any_position_of_the_logs_is_harmless_or_detected` in the simulation.
+**Tests.** `testing/system/test_replica_disks.py`, and `r6_damage_at_any_position_of_the_logs_is_harmless_or_detected` in the simulation.
