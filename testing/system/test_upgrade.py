@@ -20,6 +20,8 @@ from .harness import (
     wait_until,
 )
 from .harness.fleet import list_limit_reasons, start_fleet
+from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
+from .test_resend import save_revocation
 
 OLD_RULES_VERSION, NEW_RULES_VERSION = 4, 5
 SITE_SLOWDOWN_MAX_S = 60
@@ -174,3 +176,29 @@ def test_site_upgrades_after_replicas_with_one_slowdown(old: Cluster, new: Opera
     limited_s, description = measure_limits(agents, 12)
     assert limited_s == 0, description
     assert revoked_agent.is_running() and not revoked_agent.has_lease()
+
+
+def test_saved_revocations_and_retired_robots_outlast_each_step(
+    old: Cluster, new: Operator
+) -> None:
+    robot_ids = ["before", "during", "after", "reinstated", "retired"]
+    import_vehicles(old, {robot_id: robot_id for robot_id in robot_ids})
+    old.submit_change("robot retire retired")
+    digests = [save_revocation(old, ids) for ids in ("before", "during", "after reinstated")]
+    for command in "revoke", "reinstate":
+        old.submit_change(f"robot {command} reinstated")
+
+    for digest, replicas in zip(digests, (old.replicas[:3], old.replicas[3:]), strict=False):
+        new.run_qlease("decision resend", digest)
+        assert new.read_json("robot explain retired", check=False)["former_site"] == "north"
+        result = new.submit_change("robot reinstate before", check=False)
+        assert "upgrade is not complete" in result.stderr
+        for replica in replicas:
+            restart_replica(replica, QLEASE)
+    wait_for_activation(new)
+    assert "`reinstate` to reinstated" in new.run_qlease("decision resend", check=False).stderr
+    expected = dict.fromkeys(robot_ids, "revoked") | {"reinstated": "active", "retired": "retired"}
+    assert new.get_robot_statuses() == expected
+    start_broker(old.sandbox)
+    start_bridge(new)
+    Vehicle(old.sandbox, "retired").wait_for_pause()
