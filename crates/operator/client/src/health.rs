@@ -1,5 +1,7 @@
 //! The health of the replicas, from their own reports. It is advisory: f of them may be Byzantine.
 
+mod connectivity;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::pin::pin;
@@ -15,8 +17,8 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::connectivity::{compute_fault_margin, has_connected_quorum};
 use crate::Client;
-use crate::connectivity::{compute_fault_margin, has_connected_quorum};
 use crate::rules::ReplicaRules;
 use crate::transport::{CallEvent, Lane, sanitize_text};
 

@@ -7,14 +7,15 @@
 //! A bulk change has three steps: [`Client::plan_change`] gives the preview and binds the entries to
 //! its versions (R5), [`Client::sign_change`] signs them, and [`Client::submit_change`] submits them.
 
+mod ambiguous_list;
 pub mod archive;
 mod audit_filter;
 mod audit_search;
 mod baseline;
 mod bundle_history;
 mod change;
+mod change_plan;
 mod client;
-mod connectivity;
 mod directory;
 mod disk_forecast;
 mod error;
@@ -29,8 +30,10 @@ mod input;
 pub mod inventory;
 pub mod join;
 mod log;
+mod options;
 mod pending;
 mod plan;
+mod plan_notes;
 mod read;
 mod read_quorum;
 mod report;
@@ -46,11 +49,13 @@ mod transport;
 mod untrusted_robots;
 pub mod zone_set;
 
+pub use ambiguous_list::{AmbiguousList, ListRow, TableColumn};
 pub use audit_filter::AuditFilter;
 pub use audit_search::DecisionSearch;
 pub use baseline::Baseline;
 pub use change::SignedChange;
-pub use client::{Client, ClientOptions, DEFAULT_TIMEOUT};
+pub use change_plan::{ChangePlan, PlanOptions};
+pub use client::Client;
 pub use directory::{RobotView, SiteDirectory};
 pub use disk_forecast::DiskForecast;
 pub use error::{ClientError, InputError, TimeoutDetails};
@@ -61,16 +66,14 @@ pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::parse_labels;
 pub use log::{DecisionState, DecisionStatus};
+pub use options::{ClientOptions, DEFAULT_TIMEOUT};
 pub use pending::{DecisionFailure, read_decision_file};
-pub use plan::{
-    ChangePlan, CorrectedId, PlanOptions, RevocationSummary, StillRevokedRobot, UnappliedCause,
-    UnappliedId,
+pub use plan_notes::{
+    CorrectedId, RevocationSummary, StillRevokedRobot, UnappliedCause, UnappliedId,
 };
 pub use qlease_core::status::ReportedMode;
 pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
-pub use selection::{
-    AmbiguousList, ListRow, RobotOperation, RobotViewPage, Selection, Selector, TableColumn,
-};
+pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
 pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
 pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};

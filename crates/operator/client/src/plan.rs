@@ -6,127 +6,19 @@
 mod reinstatement;
 
 use std::collections::BTreeSet;
-use std::fmt;
-use std::time::Duration;
 
 use qlease_core::RobotId;
-use qlease_registry::{
-    JoinTokenKey, Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role,
-};
-use serde::{Deserialize, Serialize};
+use qlease_registry::{Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role};
 
-pub use self::reinstatement::{RevocationSummary, StillRevokedRobot};
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::selection::Lookup;
 use crate::{
-    Baseline, Client, ClientError, InputError, RobotOperation, RobotView, Selection, Selector,
-    SiteDirectory,
+    Baseline, ChangePlan, Client, ClientError, InputError, PlanOptions, RobotOperation, Selection,
+    Selector, SiteDirectory, UnappliedCause,
 };
-
-/// The longest time for which a revocation by ID waits for one read. Without a quorum it still
-/// reaches the remaining replicas, which stop attesting the site (R8) and commit it when they can.
-pub(crate) const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Most label keys that an error lists.
 const LISTED_KEY_COUNT_MAX: usize = 20;
-
-/// The exceptions that an operator must ask for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct PlanOptions {
-    /// A revocation blocks the enrolment of IDs that no robot has.
-    pub block_unknown_ids: bool,
-    /// A reinstatement lifts all revocations of the selected robots, even if there are several.
-    pub lift_all_revocations: bool,
-}
-
-/// The preview of a change. It fixes the robots and their versions (R5).
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct ChangePlan {
-    /// The robots that change as asked, in ID order. Empty unless `is_verified`.
-    pub robots: Vec<RobotView>,
-    /// The IDs that do not.
-    pub not_applied: Vec<UnappliedId>,
-    /// The titles above the table whose column the selector names.
-    pub skipped_titles: Vec<String>,
-    /// The `robots` that already have the requested zones, site or labels. Their entries are still signed.
-    pub unchanged_ids: Vec<RobotId>,
-    /// The IDs that select a robot with another spelling.
-    pub corrected_ids: Vec<CorrectedId>,
-    /// The revocations that a reinstatement lifts.
-    pub revocations: Vec<RevocationSummary>,
-    /// The robots from which it lifts them, and which other revocations keep revoked.
-    pub still_revoked: Vec<StillRevokedRobot>,
-    /// Whether a quorum confirmed the IDs. Otherwise they are checked after the acknowledgement.
-    pub is_verified: bool,
-    /// The entries to sign. There may be none.
-    #[serde(skip)]
-    pub changes: Vec<RobotChange>,
-    /// What the plan has seen of the audit log.
-    #[serde(skip)]
-    pub baseline: Baseline,
-    /// The options with which the plan was made.
-    #[serde(skip)]
-    pub options: PlanOptions,
-    /// The token against which the entries count, if they approve waiting robots.
-    #[serde(skip)]
-    pub join_token: Option<JoinTokenKey>,
-}
-
-/// An ID to which the change does not apply.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UnappliedId {
-    /// The ID, or the text that was given as one.
-    pub id: String,
-    /// The kind of cause.
-    pub cause: UnappliedCause,
-    /// The cause in words.
-    pub message: String,
-    /// The enrolled IDs that are closest to an unknown or invalid one, closest first.
-    pub suggestions: Vec<RobotId>,
-}
-
-/// Why a change does not apply to an ID.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum UnappliedCause {
-    /// The text is not a robot ID.
-    Invalid,
-    /// No robot is enrolled with the ID.
-    Unknown,
-    /// Another condition of the selector excludes the robot.
-    Excluded,
-    /// Another revocation keeps the robot revoked.
-    OtherRevocation,
-    /// The cluster would reject the entry.
-    Ineligible,
-    /// The entry was applied, and a later decision has reversed it.
-    Undone,
-}
-
-/// An ID that matches exactly one robot except for letter case or a final full stop.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct CorrectedId {
-    /// The operator's spelling.
-    pub given: String,
-    /// The selected robot.
-    pub id: RobotId,
-}
-
-impl fmt::Display for UnappliedId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.id, self.message)?;
-        if !self.suggestions.is_empty() {
-            let suggestions: Vec<_> = self.suggestions.iter().map(RobotId::as_str).collect();
-            write!(formatter, "; closest matches: {}", suggestions.join(", "))?;
-        }
-        Ok(())
-    }
-}
-
-impl fmt::Display for CorrectedId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} selects {}", self.given, self.id)
-    }
-}
 
 impl Client {
     /// Plans `operation` on the robots that `selector` matches. Only a revocation whose selector has
@@ -381,20 +273,6 @@ impl ChangePlan {
             }
         }
         Ok(())
-    }
-
-    pub(crate) fn add_unapplied_id(
-        &mut self,
-        robot_id: &RobotId,
-        cause: UnappliedCause,
-        message: String,
-    ) {
-        self.not_applied.push(UnappliedId {
-            id: robot_id.to_string(),
-            cause,
-            message,
-            suggestions: Vec::new(),
-        });
     }
 }
 

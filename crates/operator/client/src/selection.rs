@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod ids;
+mod lookup;
 mod spelling;
 
 use qlease_core::{Digest, RobotId, ZoneSet};
@@ -9,8 +10,7 @@ use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRec
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
-pub use self::ambiguity::{AmbiguousList, ListRow, TableColumn};
-pub(crate) use self::ids::Lookup;
+pub(crate) use self::lookup::Lookup;
 use crate::input::deserialize_labels;
 use crate::{ChangePlan, Client, ClientError, InputError, RobotView, SiteDirectory};
 

@@ -15,7 +15,6 @@ use super::format::{
     BodyCheck, Checkpoint, CompactEntry, FORMAT_1_MAGIC, Header, MAGIC, Signatures, Start,
     TIME_TRAILER_TAG, read_frame,
 };
-use super::replay::list_fingerprints;
 use super::{ArchiveError, PartSource};
 
 type ByteReader<'a> = Box<dyn BufRead + Send + 'a>;
@@ -214,4 +213,9 @@ fn check_body(body: impl Read, expected: &BodyCheck) -> Result<Option<WallTime>,
             .strip_prefix(&TIME_TRAILER_TAG)
             .and_then(|bytes| WallTime::try_from_slice(bytes).ok())),
     }
+}
+
+/// Lists the fingerprints of both `keys`.
+pub(super) fn list_fingerprints(keys: &qlease_core::ReplicaKeys) -> [Digest; 2] {
+    [&keys.identity_key, &keys.attestation_key].map(|key| key.compute_fingerprint())
 }

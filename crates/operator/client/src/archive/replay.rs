@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use qlease_core::{Digest, Epoch, ReplicaKeys, TrustBundle, WallTime};
+use qlease_core::{Digest, Epoch, TrustBundle, WallTime};
 use qlease_registry::{
     BlockTime, Command, ConfigurationChange, DecisionDigest, LogEntry, LogHead, LogOrigin,
     LogVerifier, Registry,
@@ -10,7 +10,7 @@ use qlease_registry::{
 
 use super::final_block::{BlockCheck, FinalBlock, list_decisions};
 use super::format::{Checkpoint, Start};
-use super::reader::PartReader;
+use super::reader::{PartReader, list_fingerprints};
 use super::{ArchiveError, PartError, PartSource};
 
 /// Receives each entry after its replay.
@@ -89,11 +89,6 @@ impl ArchiveSummary {
     fn set_block_time(&mut self, clock_reading: WallTime) {
         self.block_time = Some(clock_reading - BlockTime::TOLERANCE);
     }
-}
-
-/// Lists the fingerprints of both `keys`.
-pub(super) fn list_fingerprints(keys: &ReplicaKeys) -> [Digest; 2] {
-    [&keys.identity_key, &keys.attestation_key].map(|key| key.compute_fingerprint())
 }
 
 /// Verifies `parts`, oldest first, against `trusted_bundle`, which may be of any epoch that they cover.

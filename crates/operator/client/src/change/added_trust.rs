@@ -7,7 +7,7 @@ use qlease_core::RobotId;
 use qlease_registry::{Command, LogEntry, RemovalGuard, RobotDetails, SignedDecision};
 
 use super::state::SignedChange;
-use crate::plan::REVOCATION_READ_TIMEOUT;
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::robot_details::DetailScope;
 use crate::{Client, ClientError, format_time};
 

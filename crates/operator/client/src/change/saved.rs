@@ -14,8 +14,8 @@ use qlease_registry::{DecisionDigest, SignedDecision};
 
 use super::file::{SavedChange, describe_entries, only_removes_trust, read_saved_changes};
 use super::state::SignedChange;
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::pending::{PendingStore, is_deleted};
-use crate::plan::REVOCATION_READ_TIMEOUT;
 use crate::{Client, ClientError, DecisionFailure};
 
 /// How often an attempt looks for a discard, and how long it then has to end by itself.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
-use super::id_list::{Column, IdList, Row, RowContent};
+use super::id_rows::{Column, IdList, Row, RowContent};
 use super::id_table::find_column;
 
 /// The fields of a robot in qlease's own output, of which the first three are always present.

@@ -9,6 +9,7 @@ use qlease_core::RobotId;
 use qlease_registry::RobotStatus;
 
 use super::id_json::read_json;
+use super::id_rows::{Column, IdList, Row, RowContent};
 use super::id_table::{list_columns, read_table};
 use super::words::{clean_word, fold_text, is_blank};
 
@@ -17,39 +18,6 @@ const BULLETS: [char; 10] = ['•', '◦', '‣', '⁃', '▪', '■', '●', '�
 /// These can distinguish some rows from others, so they are list syntax only if every row has the same.
 const SIGNIFICANT_MARKERS: [&str; 6] = ["[ ]", "[x]", "[X]", "+ ", "> ", ";"];
 const ROBOT_LIST_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
-
-/// The syntax of one text.
-#[derive(Default)]
-pub(crate) struct IdList {
-    pub(crate) rows: Vec<Row>,
-    /// The rows above the header of a table.
-    pub(crate) titles: Vec<String>,
-    /// Whether the rows are those of the requested column.
-    pub(crate) has_column: bool,
-}
-
-/// One line of a list, or one record of a table.
-pub(crate) struct Row {
-    /// The line on which it starts, or its position in a JSON array, from 1.
-    pub(crate) number: u64,
-    pub(crate) text: String,
-    pub(crate) content: RowContent,
-    /// The dropped words that select a robot under another reading: those of a title, an item number,
-    /// and the rows that a stray quotation mark has joined into one cell.
-    pub(crate) dropped_words: Vec<RobotId>,
-}
-
-pub(crate) enum RowContent {
-    /// Valid IDs, each of which may also be an ordinary word.
-    Words(Vec<RobotId>),
-    /// The ID of a robot in qlease's own output.
-    Robot(RobotId),
-    /// Anything else.
-    Text,
-}
-
-/// The name and the cells of a column.
-pub(crate) type Column = (String, Vec<String>);
 
 /// Reads `text` as a list, as qlease's own output, or as a table that has `column`.
 pub(crate) fn read_id_list(text: &str, column: Option<&str>) -> IdList {
@@ -72,26 +40,6 @@ impl IdList {
         Self {
             rows: vec![Row::new(1, id.to_string(), RowContent::Robot(id))],
             ..Self::default()
-        }
-    }
-}
-
-impl Row {
-    pub(super) fn new(number: u64, text: String, content: RowContent) -> Self {
-        Self {
-            number,
-            text,
-            content,
-            dropped_words: Vec::new(),
-        }
-    }
-
-    /// Returns the words that must be IDs.
-    pub(crate) fn get_words(&self) -> &[RobotId] {
-        match &self.content {
-            RowContent::Words(words) => words,
-            RowContent::Robot(id) => std::slice::from_ref(id),
-            RowContent::Text => &[],
         }
     }
 }

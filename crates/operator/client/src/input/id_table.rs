@@ -4,7 +4,7 @@ use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
 use qlease_registry::RobotStatus;
 
-use super::id_list::{Column, IdList, Row, RowContent};
+use super::id_rows::{Column, IdList, Row, RowContent};
 use super::words::{clean_word, is_blank, is_mistyped_id, resembles_id, scan_words};
 use crate::inventory::{
     AUDIT_HEADER, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX, normalize_column_name,

@@ -1,78 +1,21 @@
 //! Decides which revocations a reinstatement lifts, so that ending one never ends another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::RobotId;
 use qlease_registry::{
-    DecisionDigest, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, split_reason,
+    Revocation, Revocations, RobotAction, RobotChange, RobotRecord, split_reason,
 };
-use serde::Serialize;
 
-use super::{ChangePlan, UnappliedCause};
-use crate::{Client, ClientError, InputError, Selector, format_time};
+use crate::{
+    ChangePlan, Client, ClientError, InputError, RevocationSummary, Selector, StillRevokedRobot,
+    UnappliedCause, format_time,
+};
 
 /// Most revocations that a plan or an error describes. A restore of 1,000,000 robots takes fewer.
 const DESCRIBED_REVOCATION_COUNT_MAX: usize = 512;
 const CONCURRENT_READ_COUNT_MAX: usize = 4;
-
-/// A decision that revoked selected robots.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct RevocationSummary {
-    /// The decision's digest.
-    pub digest: DecisionDigest,
-    /// Its audit log sequence.
-    pub sequence: u64,
-    /// The log's time at the decision, in RFC 3339 form.
-    pub created_at: String,
-    /// The author's clock reading, which the decisions of one change share.
-    #[serde(skip)]
-    pub signed_at: qlease_core::WallTime,
-    /// The author's name.
-    pub author: String,
-    /// Who was signed in, if the author is a shared console.
-    pub person: Option<String>,
-    /// The author's reason.
-    pub reason: String,
-    /// The number of selected robots that it covers.
-    pub robot_count: usize,
-}
-
-impl RevocationSummary {
-    pub(crate) fn format_author(&self) -> String {
-        match &self.person {
-            Some(person) => format!("{person} through {}", self.author),
-            None => self.author.clone(),
-        }
-    }
-}
-
-impl fmt::Display for RevocationSummary {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            digest,
-            created_at,
-            reason,
-            robot_count,
-            ..
-        } = self;
-        let author = self.format_author();
-        write!(
-            formatter,
-            "{digest} by {author} at {created_at}, reason {reason:?}, robot count {robot_count}"
-        )
-    }
-}
-
-/// A robot from which a revocation is lifted, while others keep it revoked.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct StillRevokedRobot {
-    /// The robot.
-    pub id: RobotId,
-    /// Names the revocations that remain.
-    pub message: String,
-}
 
 impl Client {
     /// Returns the `robots` that no other revocation covers, and adds the others to `plan`.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::RobotId;
 use qlease_registry::{RobotFilter, RobotRecord};
 
-use super::ids::Lookup;
-use crate::plan::REVOCATION_READ_TIMEOUT;
+use super::lookup::Lookup;
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::{Client, ClientError, UnappliedId};
 
 /// Most robots that one read of a search returns: two of the largest sites.

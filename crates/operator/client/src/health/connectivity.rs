@@ -1,9 +1,9 @@
 //! Whether replicas form a quorum, given the connections that they report.
 
-use crate::health::ReplicaReport;
+use super::ReplicaReport;
 
 /// Returns whether a subset of `replicas` exists in which each hears a quorum, itself included.
-pub(crate) fn has_connected_quorum(replicas: &[&ReplicaReport], quorum_size: usize) -> bool {
+pub(super) fn has_connected_quorum(replicas: &[&ReplicaReport], quorum_size: usize) -> bool {
     let hears_quorum = |replica: &&ReplicaReport| {
         let peers = replicas
             .iter()
@@ -16,7 +16,7 @@ pub(crate) fn has_connected_quorum(replicas: &[&ReplicaReport], quorum_size: usi
 }
 
 /// Returns how many of `replicas`, whichever they are, can fail and leave a connected quorum.
-pub(crate) fn compute_fault_margin(replicas: &[&ReplicaReport], quorum_size: usize) -> usize {
+pub(super) fn compute_fault_margin(replicas: &[&ReplicaReport], quorum_size: usize) -> usize {
     (1..=replicas.len().saturating_sub(quorum_size))
         .take_while(|count| tolerates_failures(replicas, 0, *count, quorum_size))
         .count()
