@@ -87,7 +87,9 @@ impl Client {
                 && sequence > change.confirmed_sequence
             {
                 let known = change.added_trust.entry(robot_id).or_default();
-                *known = sequence.max(*known);
+                if sequence > *known {
+                    (*known, change.held_description) = (sequence, None);
+                }
             }
         }
         let withheld = (0..)
@@ -113,7 +115,10 @@ impl Client {
     }
 
     /// Says why the decisions of `change` are held.
-    pub(super) async fn describe_held_change(&self, change: &SignedChange) -> String {
+    pub(super) async fn describe_held_change(&self, change: &mut SignedChange) -> String {
+        if let Some(description) = &change.held_description {
+            return description.clone();
+        }
         let named = change.added_trust.iter().take(NAMED_ROBOT_COUNT_MAX);
         let client = self.with_stale_reads();
         let mut causes = client
@@ -122,7 +127,7 @@ impl Client {
         if let other_count @ 1.. = change.added_trust.len() - causes.len() {
             causes.push(format!("{other_count} more robots gained trust"));
         }
-        format!(
+        let description = format!(
             "the change was signed at {}, and {} {}",
             format_time(change.decisions[0].decision.created_at),
             if change.plan.baseline.is_current {
@@ -131,7 +136,8 @@ impl Client {
                 "possibly after that"
             },
             causes.join(", and ")
-        )
+        );
+        change.held_description.insert(description).clone()
     }
 
     /// Describes the trust that the applied removals of `change` reversed and that its plan had not seen.

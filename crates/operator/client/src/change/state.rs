@@ -36,6 +36,8 @@ pub struct SignedChange {
     /// The sequence of the trust that each robot has gained since the signature, unless the operator
     /// has confirmed its removal. A later, stale read must not overrule it.
     pub(super) added_trust: BTreeMap<RobotId, u64>,
+    /// Describes `added_trust`. A console asks for it repeatedly, and it takes reads of the log.
+    pub(super) held_description: Option<String>,
     /// The operator wants the change despite the trust that was added up to this sequence.
     pub(super) confirmed_sequence: u64,
     /// See [`ChangeReport::reversed_entries`].
