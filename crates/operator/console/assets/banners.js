@@ -2,7 +2,8 @@
 
 /** @import { Schemas } from "./api.js" */
 import { callApi } from "./api.js";
-import { createAlert, createButton, createLink, formatCount, joinLinks } from "./dom.js";
+import { createAlert, createElement, createLink, formatCount, joinLinks } from "./dom.js";
+import { createForm } from "./form.js";
 
 const KEY_REFUSAL_MESSAGE =
   "The replicas refuse this console's key: it was removed, or never added. The console can change nothing, " +
@@ -99,10 +100,11 @@ function createPendingAlerts(overview) {
     ...unread.map(({ id, message: result }) =>
       createAlert(
         "error",
-        `A resent change has finished: ${result}`,
-        createLink(`change/${id}`, "Result"),
-        " ",
-        createButton("Dismiss", () => void callApi(`/operations/${id}/dismiss`, {})),
+        `A resent change has finished: ${result}. `,
+        createLink(`change/${id}`, "See the result."),
+        createForm([], createElement("button", { className: "secondary" }, "Dismiss"), async () => {
+          await callApi(`/operations/${id}/dismiss`, {});
+        }),
       ),
     ),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
