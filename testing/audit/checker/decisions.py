@@ -82,6 +82,21 @@ def matches_record(event: Event, record: Json, model: Model) -> bool:
     )
 
 
+def is_guard_authentic(guard: Json, model: Model) -> bool:
+    """A resend guards a decision that its author has sent, and the log has the digest's start."""
+    prefix = guard["entries"][0]["target"].removeprefix("decision ")
+    digests = [
+        record["digest"]
+        for record in model.log
+        if record["author"] == guard["author"] and record["reason"]
+    ]
+    for event in [*model.decisions.values(), *model.batches.values()]:
+        if event.request.get("operator", "auditor") == guard["author"]:
+            output = event.response.get("output") or {}
+            digests += [item["digest"] for item in output.get("decisions", [])]
+    return any(digest.startswith(prefix) for digest in digests)
+
+
 def check_log(model: Model, report: Report) -> None:
     digest_counts = Counter(record["digest"] for record in model.log)
     reason_counts = Counter(record["reason"] for record in model.log)
@@ -112,6 +127,8 @@ def check_log(model: Model, report: Report) -> None:
         elif batch:
             is_requested = set(logged_targets) <= set(batch.request["targets"])
             is_authentic = record["author"] == "auditor" and is_requested
+        elif record["entries"][0].get("action") == "guard_removal":
+            is_authentic = is_guard_authentic(record, model)
         else:  # The simulated operator, whose decisions the fleet's own checker covers.
             is_authentic = (
                 record["author"] == "fleet"

@@ -314,6 +314,19 @@ def test_console_may_resend_only_an_unsent_removal(action: str) -> None:
     assert has_violation == (action == "reinstate")
 
 
+@pytest.mark.parametrize(
+    ("author", "is_sent"), [("auditor", True), ("auditor", False), ("fleet", True)]
+)
+def test_guard_must_name_a_decision_of_its_author(author: str, is_sent: bool) -> None:
+    example = Example()
+    digest = example.revocation.response["output"]["decisions"][0]["digest"] if is_sent else "other"
+    entry = {"action": "guard_removal", "target": f"decision {digest}", "result": "applied"}
+    guard = {"sequence": len(example.log) + 1, "digest": "guard", "author": author, "reason": ""}
+    example.log.append(guard | {"entries": [entry]})
+    has_violation = "no_forged_decision" in example.run_checks().violations
+    assert has_violation != (author == "auditor" and is_sent)
+
+
 @pytest.mark.parametrize("shares_console_key", [False, True])
 def test_unsent_command_may_commit_only_through_the_console(shares_console_key: bool) -> None:
     example = Example()

@@ -18,7 +18,7 @@ pub(crate) const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// restart of all replicas (5 s).
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The parameters of a [`Client`].
+/// The parameters of a [`crate::Client`].
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
     /// A trust bundle of the cluster, of any epoch.
@@ -27,7 +27,7 @@ pub struct ClientOptions {
     pub signing_key: SigningKey,
     /// The address of each replica, in trust bundle order.
     pub replica_addresses: Vec<HostAddress>,
-    /// The gateway addresses by site name, from which [`Client::explain_robot`] reads reports.
+    /// The gateway addresses by site name, from which [`crate::Client::explain_robot`] reads reports.
     pub gateways: BTreeMap<String, Vec<HostAddress>>,
     /// The timeout of one decision or read.
     pub timeout: Duration,
@@ -35,7 +35,7 @@ pub struct ClientOptions {
     pub files: OperatorFiles,
     /// Where the client writes the trust bundle after an epoch change (R11).
     pub newest_bundle_file: Option<PathBuf>,
-    /// Where [`Client::sign_change`] keeps removals of trust until their result is final.
+    /// Where [`crate::Client::sign_change`] keeps removals of trust until their result is final.
     pub pending_directory: Option<PathBuf>,
     /// Where version 0.3 kept them. Keys whose file names differ in the extension shared it.
     pub legacy_pending_directory: Option<PathBuf>,

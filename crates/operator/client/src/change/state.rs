@@ -84,14 +84,14 @@ impl SignedChange {
         Vec::from_iter(self.decisions.iter().map(SignedDecision::compute_digest))
     }
 
-    /// Lets [`Client::submit_change`] send the change despite the added trust that its last report named.
+    /// Lets [`crate::Client::submit_change`] send the change despite the added trust that its last report named.
     pub fn confirm_resend(&mut self) {
         let sequences = std::mem::take(&mut self.added_trust).into_values();
         self.confirmed_sequence = sequences.fold(self.confirmed_sequence, u64::max);
     }
 
-    /// Makes [`Client::submit_change`] leave the files of a change that is not applied in full, because
-    /// no operator may see its report. Call [`Client::discard_change`] once one has.
+    /// Makes [`crate::Client::submit_change`] leave the files of a change that is not applied in full, because
+    /// no operator may see its report. Call [`crate::Client::discard_change`] once one has.
     pub fn keep_failure(&mut self) {
         self.keeps_failure = true;
     }
