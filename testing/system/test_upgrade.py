@@ -19,6 +19,7 @@ from .harness import (
     wait_for_full_speed,
     wait_until,
 )
+from .harness.contacts import list_contact_ids, read_exposure
 from .harness.fleet import list_limit_reasons, start_fleet
 from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
 from .test_resend import save_revocation
@@ -202,3 +203,19 @@ def test_saved_revocations_and_retired_robots_outlast_each_step(
     start_broker(old.sandbox)
     start_bridge(new)
     Vehicle(old.sandbox, "retired").wait_for_pause()
+
+
+def test_stored_contacts_survive_the_upgrade_of_their_gateway(old: Cluster, new: Operator) -> None:
+    def has_contact(operator: Operator, subject: str, expected: str) -> bool:
+        return list_contact_ids(read_exposure(operator, subject)) == [expected]
+
+    (gateway,) = old.start_gateways(1)
+    old.import_robots(["suspect"])
+    (witness,) = old.start_agents("witness")
+    witness.check_surroundings(["suspect"])
+    wait_until(lambda: has_contact(old, "suspect", "witness"), "the contact is reported")
+    witness.kill_process()
+    gateway.command[0] = QLEASE
+    gateway.restart_process()
+    wait_until(lambda: has_contact(new, "suspect", "witness"), "the contact is loaded", 15)
+    assert has_contact(new, "witness", "suspect")
