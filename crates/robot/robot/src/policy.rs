@@ -96,11 +96,11 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 // Transfers of leases, quorum time and epoch changes.
 
 /// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
-/// of a full access point queue. A retry selects no fragments, so a needless one costs little.
+/// of a round trip through full access point queues. A retry selects no fragments, so a needless one costs little.
 pub(crate) const REPLY_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 3,
     minimum: Duration::from_millis(30),
-    maximum: Duration::from_millis(250),
+    maximum: Duration::from_millis(600),
     backoff_threshold: 6,
 };
 /// With this many recent misses of all gateways, the radio is lossy.

@@ -40,6 +40,8 @@ pub(crate) struct TrafficControl {
     open_gateways: GatewayIndexes,
     /// The primary gateway, unless only others are open.
     preferred_gateway: usize,
+    /// The open gateway with the lowest address.
+    pub(crate) common_gateway: Option<usize>,
     exchanges: TokenBucket,
     /// The share of the primary gateway's recent round trips that had a queue.
     queue_share: f32,
@@ -56,6 +58,7 @@ impl TrafficControl {
             estimates: smallvec::smallvec![GatewayEstimate::default(); gateway_count],
             open_gateways: GatewayIndexes::new(),
             preferred_gateway,
+            common_gateway: None,
             exchanges: TokenBucket::default(),
             queue_share: 0.0,
             has_outages: false,
@@ -71,6 +74,7 @@ impl TrafficControl {
             .find_index(self.preferred_gateway)
             .unwrap_or(random_gateway);
         self.open_gateways.clear();
+        self.common_gateway = None;
         (self.unanswered_since, self.unanswered_count) = (None, 0);
     }
 
@@ -113,6 +117,13 @@ impl TrafficControl {
         let (before, after) = gateways.split_at(gateways.partition_point(|&open| open < first));
         let mut candidates = after.iter().chain(before).copied();
         candidates.find(|&gateway| is_usable(gateway))
+    }
+
+    /// Returns the gateway at which a key exchange starts. If both robots start at one, it sends each
+    /// public key only once.
+    pub(crate) fn get_exchange_gateway(&self) -> Option<usize> {
+        self.common_gateway
+            .filter(|&gateway| !self.is_suspected(gateway))
     }
 
     /// Returns whether `gateway` is worse than the primary, which therefore gets the first retry too.
@@ -248,17 +259,15 @@ impl TrafficControl {
     pub(crate) fn compute_reply_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
         // The timeout grows to keep retries out of a queue, so jitter counts less.
         let round_trip = self.get_round_trip(gateway);
-        let base = self.estimates[self.get_primary()]
-            .base_round_trip
-            .unwrap_or(round_trip)
-            .min(round_trip);
+        let base = self.get_base_round_trip(gateway);
         // Only loss justifies quick retries. They would feed a sudden queue.
         let miss_count: f32 = self
             .estimates
             .iter()
             .map(|estimate| estimate.miss_count)
             .sum();
-        let timeout = if timeout_count > 0 && miss_count >= LOSSY_MISS_COUNT {
+        let is_lossy = miss_count >= LOSSY_MISS_COUNT && base <= 2 * IDLE_ROUND_TRIP_MAX;
+        let timeout = if is_lossy && timeout_count > 0 {
             LOSSY_RETRY_INTERVAL.compute_duration(base, timeout_count)
         } else {
             REPLY_TIMEOUT.compute_duration((round_trip + 2 * base) / 3, timeout_count)
@@ -285,7 +294,7 @@ impl TrafficControl {
         self.exchanges.charge_cost(now, spacing);
     }
 
-    fn has_queue(&self, gateway: usize) -> bool {
+    pub(crate) fn has_queue(&self, gateway: usize) -> bool {
         self.get_round_trip(gateway) > IDLE_ROUND_TRIP_MAX
     }
 
@@ -301,6 +310,13 @@ impl TrafficControl {
         self.iter_references(gateway)
             .map(|other| get_estimate(other) * ROUND_TRIP_RATIO_MAX)
             .fold(get_estimate(primary), Ord::min)
+    }
+
+    /// Returns the part of [`Self::get_round_trip`] that lasts, and so is no jitter.
+    fn get_base_round_trip(&self, gateway: usize) -> Duration {
+        let base = self.estimates[self.get_primary()].base_round_trip;
+        base.unwrap_or(Duration::MAX)
+            .min(self.get_round_trip(gateway))
     }
 
     /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a

@@ -254,7 +254,7 @@ impl Transfer {
 
     /// Tells traffic control how the first gateway did, now that `gateway` has ended the transfer.
     pub(crate) fn record_result(&self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
-        let is_late = now > self.started_at + BACKUP_DELAY;
+        let is_late = now > self.started_at + BACKUP_DELAY && !channel.traffic.has_queue(gateway);
         let first = self.first_gateway;
         match (gateway == first, self.sources[gateway].has_failed()) {
             // Both gateways have waited for the replicas.

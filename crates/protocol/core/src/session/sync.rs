@@ -18,8 +18,9 @@
 //! 3. Replies according to its [`SyncKind`], after any fragments that its [`LeaseRequest`] selects.
 //! 4. Treats a request or retransmission as a wait for the peer's proof. It delivers the one in the
 //!    inbox at once, unless a first request finds it already delivered. The sender then *awaits* the
-//!    peer's next proof for 1 s.
-//! 5. Handles its [`SyncItem`]s and `needs_grant` flags, and pushes the results.
+//!    peer's next proof for 1 s, unless a first request finds one from the last period.
+//! 5. Handles its [`SyncItem`]s and `needs_grant` flags, and pushes the results. The sender of a step
+//!    of a key exchange awaits the peer's next proof.
 //! 6. Answers a proof from or for a removed robot with a notice (R12).
 //!
 //! # Safety

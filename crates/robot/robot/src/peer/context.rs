@@ -18,3 +18,12 @@ pub(crate) struct PeerContext<'a> {
     pub(crate) outbox: &'a mut Outbox,
     pub(crate) traffic: &'a mut TrafficControl,
 }
+
+impl PeerContext<'_> {
+    /// Returns whether the robot has lost its lease behind a queue. It then trusts no peer anyway, so it
+    /// asks for nothing but the lease. Its own proofs keep its neighbours at full speed.
+    pub(super) fn is_shedding(&self) -> bool {
+        self.view.get_valid_until() <= self.now
+            && self.traffic.has_queue(self.traffic.get_primary())
+    }
+}

@@ -242,7 +242,7 @@ impl PeerSet {
                         && pair_key.is_none_or(|held| core::ptr::eq(held, key));
                 proofs.push(ProofItem {
                     peer: neighbour.get_name(cache),
-                    needs_grant: neighbour.needs_grant(cache),
+                    needs_grant: neighbour.needs_grant(cache) && !context.is_shedding(),
                     proof,
                 });
                 if is_reliable {

@@ -106,6 +106,10 @@ impl Robot {
                 && session.is_confirmed() == has_confirmed
                 && !self.peers.has_own_notice(index)
         }));
+        traffic.common_gateway = gateways
+            .iter()
+            .copied()
+            .min_by_key(|&index| links[index].address);
         let has_no_gateway = gateways.is_empty();
         if traffic.set_open_gateways(gateways) {
             if has_no_gateway {

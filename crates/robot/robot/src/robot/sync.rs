@@ -258,6 +258,8 @@ impl Robot {
         (kind, scope): (SyncKind, ProofScope),
         lease: Option<LeaseRequest>,
     ) {
+        // Without a certificate the robot could verify no grant of its inbox.
+        let kind = self.view.get_version().map_or(SyncKind::Poll, |_| kind);
         let mut sync = self.create_sync(now, gateway, kind);
         sync.lease = lease;
         if scope == ProofScope::All {

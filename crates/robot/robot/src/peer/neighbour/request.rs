@@ -64,7 +64,7 @@ impl Neighbour {
         context: &PeerContext<'_>,
         cache: &PeerCache,
     ) -> Option<PlannedRequest> {
-        if !self.needs_proofs() {
+        if !self.needs_proofs() || context.is_shedding() {
             return None;
         }
         let (due_at, late_gateway) = match self.request {
@@ -100,7 +100,12 @@ impl Neighbour {
                 (not_before.max(self.needed_at).max(repair_at), late_gateway)
             }
         };
-        let gateway = self.select_gateway(context, late_gateway)?;
+        let exchange_gateway = context.traffic.get_exchange_gateway().filter(|&gateway| {
+            late_gateway.is_none()
+                && self.get_pair_key(cache).is_none()
+                && self.mailboxes[gateway].notice.is_none()
+        });
+        let gateway = exchange_gateway.or_else(|| self.select_gateway(context, late_gateway))?;
         Some(PlannedRequest {
             due_at: match self.get_pair_key(cache) {
                 Some(_) => due_at,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use qlease_core::Digest;
-use qlease_core::session::{DeliveryItem, ExchangeMessage};
+use qlease_core::session::{DeliveryItem, ExchangeMessage, ProofKind};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -300,4 +300,30 @@ fn full_cache_evicts_neither_contacts_nor_recent_peers() {
     site.assert_mutual_trust(0, 1);
     site.assert_mutual_trust(0, 2);
     assert_eq!(site.robots[0].get_peer_statistics().key_exchange_count, 2);
+}
+
+#[test]
+fn robot_that_loses_its_lease_behind_a_queue_only_sends_refreshes() {
+    for (link_delay_ms, expects_requests) in [(5, true), (100, false)] {
+        let mut site = Site::with_trusted_pair(2);
+        (site.link_delay, site.lease_duration) =
+            (Duration::from_millis(link_delay_ms), Duration::from_secs(3));
+        for gateway in [0, 1].repeat(20) {
+            site.robots[0]
+                .renewal
+                .channel
+                .traffic
+                .record_round_trip(gateway, site.link_delay);
+        }
+        site.renew_lease(0);
+        site.advance_ms(3000);
+        site.filter = Box::new(|message| message.sender == 0);
+        site.sent.clear();
+        site.advance_ms(5000);
+        site.assert_trust(1, 0);
+        let has_requests = site.sent.iter().any(|sent| {
+            matches!(&sent.item, DeliveryItem::Proof(delivered) if sent.sender == 0 && delivered.proof.kind != ProofKind::Refresh)
+        });
+        assert_eq!(has_requests, expects_requests);
+    }
 }
