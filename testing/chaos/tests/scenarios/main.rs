@@ -16,4 +16,5 @@ mod known_failures;
 mod latency;
 mod overload;
 mod smoke;
+mod stall_recovery;
 mod suite;

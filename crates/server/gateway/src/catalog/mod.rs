@@ -37,6 +37,9 @@ const CLOCK_DRIFT_DIVISOR: i64 = 2000;
 /// A sample that differs by more replaces that estimate.
 const CLOCK_STEP_MIN_US: u64 = 1_000_000;
 
+/// After a shorter stall, robots renew in time by their own polls.
+const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
+
 /// A change to the catalog.
 #[derive(Debug)]
 pub(crate) enum Publication {
@@ -88,6 +91,8 @@ pub(crate) struct Catalog {
     pub(crate) time_batch_count: u64,
     /// When this process first had a certificate.
     pub(crate) first_certificate_time: Option<MonotonicTime>,
+    /// When the expiry last advanced after a pause of [`STALL_DURATION_MIN`].
+    pub(crate) stall_end_time: Option<MonotonicTime>,
     current_offer: Option<Offer>,
     /// Oldest first, each with the time at which it was superseded.
     superseded_offers: VecDeque<(MonotonicTime, Offer)>,
@@ -109,6 +114,7 @@ impl Catalog {
             timing: bundle.timing,
             time_batch_count: 0,
             first_certificate_time: None,
+            stall_end_time: None,
             current_offer: None,
             superseded_offers: VecDeque::new(),
             closed_offers: VecDeque::new(),
@@ -130,7 +136,15 @@ impl Catalog {
                 quorum_size,
             } => {
                 self.first_certificate_time.get_or_insert(now);
+                let previous = self.get_last_refresh();
                 self.update_offers(now, candidates, quorum_size);
+                if previous.is_some_and(|refresh| refresh.monotonic + STALL_DURATION_MIN <= now)
+                    && self
+                        .get_last_refresh()
+                        .is_some_and(|refresh| refresh.monotonic == now)
+                {
+                    self.stall_end_time = Some(now);
+                }
                 self.update_clock_offset(now);
             }
             Publication::Document(document) => self.documents.insert_document(document),
@@ -181,6 +195,11 @@ impl Catalog {
     ) -> Option<(&Offer, SignerSet)> {
         self.iter_offers(now - RETENTION_DURATION)
             .find_map(|offer| Some((offer, offer.parse_object_id(object_id)?)))
+    }
+
+    pub(crate) fn find_offer_of_version(&self, version: SiteVersion) -> Option<&Offer> {
+        self.iter_offers(MonotonicTime::ZERO)
+            .find(|offer| offer.version == version)
     }
 
     /// Converts `time` to the replicas' clock, on which the gateways of a site nearly agree.

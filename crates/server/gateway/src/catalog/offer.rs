@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{AttestationTag, LeaseQuery, ObjectId};
-use qlease_core::{Attestation, ChainExtension, GrantTree, MonotonicTime, SiteVersion, WallTime};
+use qlease_core::{
+    Attestation, ChainExtension, GrantTree, MonotonicTime, ReplicaId, SiteVersion, WallTime,
+};
 use smallvec::SmallVec;
 
 use super::Site;
@@ -111,6 +113,13 @@ impl Offer {
                 .map(|(_, index)| 1 << index)
                 .sum(),
         )
+    }
+
+    /// Iterates over the newest chain value of each candidate.
+    pub(crate) fn iter_links(&self) -> impl Iterator<Item = (ReplicaId, ChainExtension)> {
+        let candidates = self.candidates.iter();
+        candidates
+            .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?)))
     }
 
     /// Iterates over the candidates in `signers`, in replica order.

@@ -243,6 +243,7 @@ impl FeedDriver {
             );
             catalog.apply_publication(now, publication);
         }
+        has_work_for_responders |= catalog.stall_end_time == Some(now);
         self.shared.metrics.record_catalog(now, &catalog);
         let epoch = catalog.epochs.get_current_epoch();
         drop(catalog);

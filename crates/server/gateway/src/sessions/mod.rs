@@ -16,6 +16,7 @@ mod links;
 mod mailbox;
 mod notices;
 mod outages;
+mod recovery;
 mod replay;
 mod routes;
 mod session;
@@ -42,6 +43,7 @@ use rand_chacha::ChaCha20Rng;
 use self::directory::SessionDirectory;
 use self::introductions::PathGrid;
 use self::outages::OutageEstimator;
+use self::recovery::RecoveryPush;
 use self::session::Session;
 pub(crate) use self::session::{AuthenticationError, DeliveryContext, DeliveryQueue, Sender};
 use crate::catalog::{Catalog, Site};
@@ -60,6 +62,7 @@ pub(crate) struct SessionTable {
     directory: RwLock<SessionDirectory>,
     paths: PathGrid,
     outages: OutageEstimator,
+    recovery: RecoveryPush,
     /// How many of the site's deletions have had their notices queued.
     notified_deletion_count: AtomicUsize,
     encapsulation_seed: Digest,
@@ -73,6 +76,7 @@ impl SessionTable {
             directory: RwLock::default(),
             paths: PathGrid::default(),
             outages: OutageEstimator::default(),
+            recovery: RecoveryPush::default(),
             notified_deletion_count: AtomicUsize::new(0),
             encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
             next_sweep_time: Mutex::default(),
@@ -220,15 +224,20 @@ impl SessionTable {
         if self.has_new_deletions(catalog) {
             return Some(MonotonicTime::ZERO);
         }
-        queue
+        let deadline = queue
             .deadlines
             .peek()
-            .map(|Reverse((deadline, _))| *deadline)
+            .map(|Reverse((deadline, _))| *deadline);
+        deadline
+            .into_iter()
+            .chain(self.recovery.poll_timeout(catalog))
+            .min()
     }
 
     pub(crate) fn send_due_deliveries(&self, context: &mut DeliveryContext) {
         let (now, directory) = (context.now, self.directory.read());
         self.queue_notices(&directory, context);
+        self.recovery.push_chain_values(&directory, context);
         for _ in 0..DELIVERY_COUNT_MAX {
             let deadlines = &mut context.queue.deadlines;
             let Some(&Reverse((deadline, slot))) =

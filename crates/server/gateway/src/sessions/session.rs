@@ -83,6 +83,8 @@ pub(super) struct Session {
     pub(super) ciphertext: Box<[u8; 768]>,
     /// The latest report, with its arrival time.
     pub(super) report: Option<(MonotonicTime, Report)>,
+    /// When the robot's last request for a lease was refused, with the version that it held.
+    pub(super) last_refusal: Option<(MonotonicTime, SiteVersion)>,
     pub(super) replay_filter: ReplayFilter,
     pub(super) forwarded_sets: ForwardedSetFilter,
     pub(super) clone_detector: CloneDetector,
@@ -124,6 +126,7 @@ impl Session {
             public_key: Box::new(*public_key),
             ciphertext: Box::new(ciphertext),
             report: None,
+            last_refusal: None,
             replay_filter: ReplayFilter::default(),
             forwarded_sets: ForwardedSetFilter::default(),
             clone_detector: CloneDetector::default(),

@@ -65,6 +65,10 @@ impl SessionTable {
             return false;
         }
         session.report = sync.report.map(|report| (now, report)).or(session.report);
+        if let Some(answer) = &lease_answer {
+            let is_refused = matches!(answer, DeliveryItem::Refusal(_));
+            session.last_refusal = is_refused.then_some((now, sync.site_version));
+        }
         session.sync_route_index = sender.route.index;
         session.mailbox.record_sync(now, &sync);
         let set = sync.proofs.take().map(|tagged| tagged.set);

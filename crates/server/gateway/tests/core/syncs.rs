@@ -276,3 +276,20 @@ fn outage_is_reported_once_three_robots_have_had_one_and_one_robot_counts_once()
     fleet.send_kind(0, SyncKind::Scheduled);
     fleet.assert_deliveries(0, &["0: "]);
 }
+
+#[test]
+fn end_of_a_stall_pushes_chain_values_once_to_the_robots_that_were_refused() {
+    let mut fleet = ScriptedFleet::new(3);
+    let mut robot = TestRobot::new(0);
+    fleet.harness.renew_lease(&mut robot).unwrap();
+    (fleet.template.kind, fleet.template.site_version) = (SyncKind::Poll, SiteVersion(1));
+    fleet.template.lease = Some(create_lease_request(&robot));
+    for (robot, duration_ms) in [(0, 2500), (1, 1000)] {
+        assert_eq!(fleet.send_items(robot, []), Outcome::Refusal);
+        fleet.take_deliveries(duration_ms);
+    }
+    fleet.harness.send_extensions(ALL);
+    fleet.assert_deliveries(49, &[]);
+    fleet.assert_deliveries(1, &["1: ChainValues v1"]);
+    fleet.assert_deliveries(2000, &[]);
+}
