@@ -47,7 +47,7 @@ def list_steps() -> list[Job | JobSource]:
         *list_linters(),
         Job("readme-tests", "cargo test --workspace", Kind.EXCLUSIVE, (TESTS,), 6),
         JobSource("rust", list_rust_jobs, (TESTS, TOOLS)),
-        JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE)),
+        JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE, TOOLS)),
         *list_model_checks(),
         *list_script_suites(),
         *list_cluster_checks(),

@@ -72,6 +72,7 @@ class Cluster(Operator):
         first_port: int = 7400,
         program: Path = QLEASE,
         init_options: Iterable[str] = (),
+        adds_administrator: bool = True,
     ) -> None:
         self.name, self.first_port, self.directory = name, first_port, sandbox.directory / name
         super().__init__(sandbox, program, self.directory / "admin/operator.toml")
@@ -84,7 +85,7 @@ class Cluster(Operator):
         self.run_qlease(
             "init cluster --replica",
             *(replica.directory / "replica.pub" for replica in self.replicas),
-            f"--admin=admin={self.directory}/admin/operator.pub",
+            *[f"--admin=admin={self.directory}/admin/operator.pub"] * adds_administrator,
             f"--out-dir={self.directory}",
             *init_options,
         )
