@@ -70,8 +70,9 @@ def check_mutant(mutant: Mutant, source_directory: Path) -> tuple[bool, str]:
 
 def run_tests(arguments: str, source_directory: Path) -> subprocess.CompletedProcess[str]:
     """Runs `cargo test` with `arguments` in `source_directory`."""
+    separator = [] if "--" in arguments.split() else ["--"]
     return subprocess.run(
-        ["cargo", "test", *arguments.split()],
+        ["cargo", "test", *arguments.split(), *separator, "--include-ignored"],
         cwd=source_directory,
         env={**os.environ, "CARGO_TARGET_DIR": str(TARGET_DIRECTORY)},
         capture_output=True,

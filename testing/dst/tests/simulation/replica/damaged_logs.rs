@@ -117,6 +117,7 @@ fn restart_from_files(cluster: &mut ReplicaCluster, files: &Files) -> Option<Pro
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn r6_damage_at_any_position_of_the_logs_is_harmless_or_detected() {
     let mut cluster = ReplicaCluster::start();
     commit_to_log_end(&mut cluster, &ALL);

@@ -104,6 +104,7 @@ fn check_power_loss(first_operation_count: usize) -> bool {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn p1_power_loss_at_every_file_operation_loses_no_reported_block() {
     let mut operation_counts = (0..).step_by(ALL.len());
     let last_count = operation_counts.find(|count| {
@@ -144,6 +145,7 @@ fn r6_a_heartbeat_counts_no_vote_record_that_a_power_loss_can_remove() {
 }
 
 #[test]
+#[ignore = "takes over 10 s"]
 fn r6_power_loss_at_every_file_operation_of_a_snapshot_leaves_a_replica_that_rejoins() {
     let mut cluster = ReplicaCluster::start();
     (1..=3).for_each(|robot_index| cluster.decide_command(create_enrolment(robot_index)));
