@@ -1,6 +1,8 @@
 # Robots on a gateway that `operator.toml` lacked counted as silent
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** After a second gateway was published, the console called 11 of 12 running robots silent.
 

@@ -1,6 +1,8 @@
 # An agent that started without a quorum said `starting` without end
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The reason never became `no_quorum`.
 

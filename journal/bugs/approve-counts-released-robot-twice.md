@@ -12,4 +12,4 @@
   not applied and counts it in neither check.
 - **Cost:** the client reads the log history of each requested ID that is unenrolled and has one.
 - **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control` (no release).
-- **Test:** `testing/regressions/submission/approve-counts-released-robot-twice.py`
+- **Test:** `testing/system/test_join_tokens.py`

@@ -1,5 +1,6 @@
 # `decision approve` calls a proposal ready that the cluster refuses
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a change to operators needs the threshold of administrators, and another such change invalidates a
   waiting proposal (`docs/cli.md`).
@@ -12,4 +13,3 @@
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (an administrator approves valid proposals).
 - **Test:** `testing/system/test_approvals.py`.
-- Status: fixed

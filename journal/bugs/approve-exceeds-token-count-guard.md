@@ -1,6 +1,8 @@
 # `robot approve` enrolled unnamed robots although too many waited
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** A token had two enrolments left and four requests, two of them for one ID. `approve` enrolled the other two, one of
 which was a stranger.
@@ -12,5 +14,5 @@ with different key hashes, the last one silently won. That is now refused.
 
 **Cost.** A delivery with a conflict and an exact `--count` must be approved by name.
 
-**Test.** `testing/regressions/submission/approve-exceeds-token-count-guard.py`, and `check_forged_and_conflicting_requests` for
+**Test.** `testing/system/test_join_tokens.py`, and `check_forged_and_conflicting_requests` for
 the twin.

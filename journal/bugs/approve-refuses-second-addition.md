@@ -1,5 +1,6 @@
 # `decision approve` refuses a valid addition of an operator after another addition
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** another change invalidates a waiting proposal, "unless both only add operators" (`docs/cli.md`).
 - **Symptom:** with a threshold of 2, two additions were proposed. After the first was submitted, `decision approve` exited with 3 for
@@ -11,4 +12,3 @@
 - **Test:** `testing/system/test_approvals.py`.
 - **Fix:** an older addition can be approved while its operator can still be added. The client cannot tell whether only additions
   followed, so the message states that condition, and `decision submit` reports the cluster's verdict.
-- **Status:** fixed

@@ -1,5 +1,6 @@
 # The audit log's repair appends the same entries without end
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a damaged audit entry is fetched again, and any other damage ends the process (`docs/protocol/replica.md`).
 - **Symptom:** one bit of the header of a running replica's last audit segment was flipped. Within 4 s the segment grew from 5,527
@@ -13,4 +14,3 @@
 - **Cost:** one read for each repair response.
 - **Runs:** 3 of 3 with the trigger, and 0 of 3 with `--control` (a flipped bit in an entry).
 - **Test:** `testing/system/test_replica_disks.py`.
-- Status: fixed

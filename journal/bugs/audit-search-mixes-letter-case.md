@@ -1,5 +1,6 @@
 # An audit search returns the decisions of another robot or operator
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** letter case matters in a robot ID, `--robot` gives only decisions with an entry for that robot, and
   `--operator eva` gives what `eva` signed (`docs/cli.md`).
@@ -13,4 +14,3 @@
 - **Cost:** one more read for each of the two conditions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the names are `amr-2` and `eve`).
 - **Test:** `testing/system/test_histories.py`.
-- Status: fixed

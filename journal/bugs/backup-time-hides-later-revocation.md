@@ -1,5 +1,6 @@
 # The printed end of a backup is its last author's clock
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `backup verify` and `backup restore` print the backup's time. The runbook's restore keeps every removal that the operator's
   records show "after the time that the command printed".
@@ -11,7 +12,6 @@
   `created_at` of the last entry. No replica checks that time, and an archive records no time of its own.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (a correct clock). The date 1970 showed in one upgrade from 0.3.0.
 - **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
-- **Status:** fixed
 - **Fix:** an export reads the median of the replicas' clocks before it reads the end of the log, and stores it in a trailer. `verify`
   and `restore` print that time. The time of the last decision skips the replicas' own decisions, which have none.
 - **Limit:** files of earlier releases and backups from data directories have no such time, because no block records one. Their restore

@@ -1,5 +1,6 @@
 # `revoke --block-unknown` succeeded while the robot enrolled
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** after a preview without a quorum, the ID was rejected as unknown and then enrolled. The command exited with 0, and
   the robot was active.
@@ -7,5 +8,5 @@
   it assumed a `Block`.
 - **Fix:** an ID that was rejected as unknown gets a new entry, and a rejection is hidden only if a later entry for the ID exists.
 - **Cost:** nothing measurable; one more decision in this race.
-- **Test:** `testing/regressions/submission/block-unknown-succeeds-while-robot-enrols.py`, and `an_id_that_is_enrolled_between_…`
+- **Test:** `testing/system/test_command_results.py`, and `an_id_that_is_enrolled_between_…`
   in `crates/operator/client/tests/client/saved.rs`.

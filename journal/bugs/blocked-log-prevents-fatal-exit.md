@@ -1,6 +1,8 @@
 # A replica with a blocked log did not exit after a fatal error
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With a full disk and a log pipe that nobody read, a replica stopped serving, stayed alive and ignored SIGTERM, so
 no supervisor restarted it.
@@ -12,4 +14,4 @@ no supervisor restarted it.
 
 **Cost.** The message is lost if standard error stays blocked for those 5 s. The exit code remains.
 
-**Test.** `testing/regressions/transport/blocked-log-prevents-fatal-exit.py`.
+**Test.** `testing/system/test_logging.py`.

@@ -1,5 +1,6 @@
 # A greeting dropped numeric IDs
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** After `Hi, please revoke these`, the lines `101, 102` and `103, 104` revoked two robots, with exit code 0.
 - **Cause:** The greeting passed for a header of two columns, and numbers did not count as IDs when the ID column was chosen.

@@ -1,6 +1,6 @@
 # After a key rotation, a client on a slow link could acknowledge nothing
 
-- **Status:** Fixed.
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** With one missed rotation at 1 Mbit/s, or eight at 2 Mbit/s, a revocation exited with 4 and a read with 5, although the
   cluster was healthy. A longer `--timeout` did not help: the client received 10.5 MB in 40 s.
@@ -12,4 +12,4 @@
   the latter with 0.9 MB.
 - **Cost:** If the first three replicas lack the change, the client learns it 300 ms later for each further one. The command keeps its
   own deadline, so eight missed rotations at 0.5 Mbit/s need a longer `--timeout`; one run took 37 s.
-- **Test:** `testing/regressions/transport/client-never-learns-epochs-on-slow-link.py`.
+- **Test:** `testing/system/test_slow_links.py`.

@@ -1,5 +1,6 @@
 # A forward step of the monotonic clock ended trust in a robot for good
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** Neighbours rejected its key proofs even after its next quorum time.
 - **Cause:** The step raised the lower bound on true time, which dates key proofs, and nothing lowered it.

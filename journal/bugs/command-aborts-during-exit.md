@@ -1,6 +1,8 @@
 # A successful command sometimes ended with SIGABRT
 
-Status: fixed. Found by a run of the regression scripts on an overloaded machine.
+- **Status:** fixed
+
+Found by a run of the regression scripts on an overloaded machine.
 
 **Symptom.** `robot list` printed its result, and was then killed by SIGABRT without a message. Release 0.3.0 did so in 2 of 1,777
 runs at a load of about 100 on 32 cores. A script would take an applied change for a failed one.
@@ -14,4 +16,4 @@ lookup must not delay the exit.
 
 **Cost.** AWS-LC no longer zeroes its generator before the kernel frees the memory.
 
-**Test.** `testing/regressions/submission/command-aborts-during-exit.py` forces the race with an exit handler of its own.
+**Test.** `testing/system/test_command_results.py` forces the race with an exit handler of its own.

@@ -15,5 +15,5 @@
   of processor time. 1,200 need 460 s, and 1,190 succeeded with `--timeout 60`.
 - **Failed attempt:** Keeping a refused connection open for 2 s, to slow its handshakes. 1,200 commands took 113 s instead of 118 s, in one run each.
 - **Cost:** One host can use an eighth of a replica's file descriptors. Above 1,024 commands, a long upload can be evicted and start again.
-- **Tests:** `connection-limit-starves-parallel-revocations.py` and `parallel-revocations-are-refused.py` in `testing/regressions/transport`, and
+- **Tests:** `testing/system/test_parallel_commands.py` and `testing/system/test_parallel_commands.py` in `testing/regressions/transport`, and
   those of `admission.rs`.

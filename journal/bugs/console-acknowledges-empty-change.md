@@ -11,4 +11,4 @@
 - **Fix:** The planner refuses an empty change for the console and the command line, and the API refuses a field that the action does not use.
 - **Cost:** A program that sent such a field now gets 422.
 - **Related:** A wrong method, as in `GET /api/v1/operations`, gave an error that was not JSON (CO12), which is fixed too.
-- **Test:** `testing/regressions/submission/console-acknowledges-empty-change.py`.
+- **Test:** `testing/system/test_console_submission.py`.

@@ -1,6 +1,8 @@
 # An approval during a loss of quorum never showed its outcome (U4)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The page said that "the enrolment of 0 robots is acknowledged", also after the approval had committed.
 

@@ -1,6 +1,8 @@
 # The console enrolled robots that the operator had not seen (U1)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** A robot that joined or changed its key just before the click was enrolled. A reload ticked every robot again.
 

@@ -1,5 +1,6 @@
 # Back ticked all contacts again
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** After ticking a few of 194 contacts, previewing and going back, all 194 were ticked.
 - **Cause:** The choices were kept only in the page's memory.

@@ -1,5 +1,6 @@
 # A console revokes a robot after its rejected revocation was discarded
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `decision discard` stops every process from sending a saved change. Only a decision that a replica already has can
   still commit.
@@ -13,4 +14,4 @@
   and count as discarded if they are absent.
 - **Cost:** one more read for each such correction.
 - **Runs:** 3 of 3 with a console, 0 of 2 without. Release 0.3.0 also shows it.
-- **Test:** `testing/regressions/submission/console-corrects-discarded-revocation.py`, and `crates/operator/client/tests/client/saved.rs`
+- **Test:** `testing/system/test_console_submission.py`, and `crates/operator/client/tests/client/saved.rs`

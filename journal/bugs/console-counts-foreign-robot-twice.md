@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, one of them in Chromium, and 0 of 1 with `--control` (the preview has a quorum).
 - **Fix:** The report omits a rejected entry whose ID the plan names.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/console-counts-foreign-robot-twice.py`.
+- **Test:** `testing/system/test_console_submission.py`.

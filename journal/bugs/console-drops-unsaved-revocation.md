@@ -1,5 +1,6 @@
 # A console gives up an unsaved revocation without an alert
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the console keeps sending a revocation after a 503 or 504. If it stops for a confirmation, it shows an alert.
 - **Symptom:** a console with a full disk started during an outage, and revoked a robot that had been admitted to a zone earlier
@@ -12,4 +13,4 @@
   that could not be saved, the console shows an alert that asks for the change again.
 - **Cost:** that alert stays until the console restarts.
 - **Runs:** 3 of 3 with a full disk, 0 of 1 with an empty one. Release 0.3.0 revoked the robot in 2 of 2.
-- **Test:** `testing/regressions/submission/console-drops-unsaved-revocation.py`, and `console-hides-held-unsaved-revocation.py` for the alert
+- **Test:** `testing/system/test_console_submission.py`, and `testing/system/test_console_submission.py` for the alert

@@ -1,5 +1,6 @@
 # After a restart, the console denied an applied operation
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** in a browser, the result page said only that the operation does not exist.
 - **Cause:** operations are kept in memory, and the page knew nothing but the operation's ID.

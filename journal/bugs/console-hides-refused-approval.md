@@ -1,6 +1,8 @@
 # A refused approval left the earlier success on the page (U3)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The error vanished within a second, and the green message of the previous approval stayed.
 

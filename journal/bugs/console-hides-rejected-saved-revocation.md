@@ -1,5 +1,6 @@
 # The console deleted a rejected saved revocation without a word
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** a console sent a saved revocation with a mistyped ID, and deleted it. No page showed that, and `decision resend`
   exited with 0.
@@ -8,5 +9,5 @@
   causes. `decision resend` deletes a rejected change only after it has printed the result, so an interruption at its question
   loses none.
 - **Cost:** the alert stays until a command settles the change.
-- **Test:** `testing/regressions/submission/console-hides-rejected-saved-revocation.py`, and the model in
+- **Test:** `testing/system/test_console_submission.py`, and the model in
   `crates/operator/client/tests/client/processes.rs`.

@@ -1,6 +1,8 @@
 # A console with a removed key showed its role and blamed the gateways (U15)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The header and the forms stayed, and healthy sites read "no gateway answers".
 

@@ -1,6 +1,8 @@
 # The console offered another token's file (U2)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** After a second token was created, "Download the token file" could give the first one. A token whose creation timed
 out appeared later without a file or a word.

@@ -1,5 +1,6 @@
 # The console omitted parts of a revocation's result
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** in a browser, a revocation that missed one ID never showed as effective, and an ID that was corrected after the
   receipts was not named.

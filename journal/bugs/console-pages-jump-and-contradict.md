@@ -1,6 +1,8 @@
 # Rows jumped, and a robot's page contradicted itself (U16)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With a paused gateway, the rows of a token's page moved on each refresh. For about 2 s after a change, a robot's mode and its
 problems disagreed.

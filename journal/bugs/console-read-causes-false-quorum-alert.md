@@ -11,4 +11,4 @@
   fill the link's queue. So a poll's timeout also restarts while more than f replicas' transfers advance, up to 8 s in all.
 - **Cost:** a console holds a third connection to each replica. During such a transfer, it can report a real loss of the quorum 6 s later.
 - **Runs:** 2 of 2 before the fix. After it, no poll failed in 8 runs at 1 Mbit/s, 4 at 2 Mbit/s and 4 at 0.5 Mbit/s.
-- **Test:** `testing/regressions/transport/console-read-causes-false-quorum-alert.py`.
+- **Test:** `testing/system/test_slow_links.py`.

@@ -1,6 +1,8 @@
 # A preview waited without end, and a failed download blamed the console (U11)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With a hung console, Preview stayed disabled for good. A download that lost its quorum said that the console does not answer.
 

@@ -1,5 +1,6 @@
 # A result repeated the preview's "Nothing changes"
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** in a browser, a robot was changed between preview and signature, and the result still called it unchanged.
 - **Cause:** the report and the page copied the preview's list.

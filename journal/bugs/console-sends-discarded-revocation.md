@@ -1,5 +1,6 @@
 # A console sent a revocation after it was discarded
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** `decision discard` exited with 0 during an outage, and a running console revoked the robot 13 s later.
 - **Cause:** the console resent its copy in memory and never looked at the file again.
@@ -7,5 +8,5 @@
   tells whether another process finished the decision or discarded it. A lock would add nothing: a transmission that passed the
   check is one that a replica may already have.
 - **Cost:** one `stat` for each round of transmissions of a saved decision.
-- **Test:** `testing/regressions/submission/console-sends-discarded-revocation.py`, and `processes.rs` and `saved.rs` in
+- **Test:** `testing/system/test_console_submission.py`, and `processes.rs` and `saved.rs` in
   `crates/operator/client/tests/client`.

@@ -1,5 +1,6 @@
 # The console showed a lifted revocation as in force
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** in a browser, its result page said that no robot trusts the robots, and its decision page offered to lift it again.
 - **Cause:** neither page used the robots' present state.

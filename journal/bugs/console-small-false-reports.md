@@ -1,6 +1,8 @@
 # Four small false reports (U17)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** Runs of spaces in a reason collapsed. A mistyped ID had "0 robots" as contacts. "Choose this key" was offered for IDs that
 cannot be enrolled. `qlease dev` did not count robots that a neighbour slows.

@@ -1,5 +1,6 @@
 # The console answered 200 for a revocation that it never sent
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** a repeated `submit` gave 200 in the state `needs_confirmation`, while the robot stayed active.
 - **Cause:** a wildcard arm mapped every unlisted state to 200.
@@ -8,5 +9,5 @@
   idempotence: a 200 could turn into a 409. An operation that needs confirmation follows its file, so
   it ends when a command confirms or discards it.
 - **Cost:** that check needs a quorum.
-- **Test:** `testing/regressions/submission/console-submit-200-unsent-revocation.py`, and `outcomes.test.js` and `resend.test.js`
+- **Test:** `testing/system/test_console_submission.py`, and `outcomes.test.js` and `resend.test.js`
   in the console's `web-tests`.

@@ -1,5 +1,6 @@
 # A suggestion in the console did not select its robot
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Under a pasted heading `Revoke:`, "Use north-0122" reported the replacement, and the robot was not selected.
   `please revoke A, B and C` selected nothing, and offered no way forward.

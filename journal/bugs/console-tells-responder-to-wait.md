@@ -1,6 +1,8 @@
 # A responder was told that somebody else must act on a cloned key (U14)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The robot's page named only a site operator or an administrator, although the responder could revoke.
 

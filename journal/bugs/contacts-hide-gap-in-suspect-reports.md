@@ -1,5 +1,6 @@
 # The contact list does not say that the suspect's own reports are missing
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a robot is listed if the suspect named it, and the answer says whose reports do not cover the whole period.
 - **Symptom:** the suspect names a neighbour that does not sense it, and its agent is killed before the next report, as when someone switches
@@ -12,5 +13,4 @@
   `exposure-hides-gap-of-suspect`.
 - **Cost:** one more record in each answer. The warning is always shown until a site's gateways are upgraded.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
-- **Script:** `testing/regressions/clients/contacts-hide-gap-in-suspect-reports.py`.
-- Status: fixed
+- **Script:** `testing/system/test_contact_coverage.py`.

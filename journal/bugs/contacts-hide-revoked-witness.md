@@ -13,4 +13,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (no revocation).
 - **Fix:** `find_exposure` reads the revoked robots from the registry and checks their coverage too. It warns if that read fails.
 - **Cost:** One more read. A revoked robot that is switched off is uncovered, as an active one is.
-- **Test:** `testing/regressions/clients/contacts-hide-revoked-witness.py`.
+- **Test:** `testing/system/test_contact_coverage.py`.

@@ -11,4 +11,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
 - **Fix:** `replace_robot`, which both cases use, passes the log to the new core. That sends it to the new site's gateways.
 - **Cost:** none.
-- **Test:** `testing/regressions/clients/contacts-lost-at-move.py`.
+- **Test:** `testing/system/test_contact_coverage.py`.

@@ -14,4 +14,4 @@
   gateways, and the rest against the registry. It warns of hashes that match no robot, and of a gateway that does not answer the query.
 - **Cost:** one more connection to each gateway, and 16 bytes or more for each sensed robot. If the suspect named a retired or unknown ID,
   the command reads the whole registry.
-- **Test:** `testing/regressions/clients/contacts-omit-revoked-neighbour.py`.
+- **Test:** `testing/system/test_contact_coverage.py`.

@@ -1,5 +1,6 @@
 # The contact list omits the robots that met a suspect outside its registered site
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a robot is listed if its planner named the suspect as a neighbour, whether or not either was trusted.
 - **Symptom:** an operator moves a robot from north to south, and the machine stays in north. A robot of north names it as a neighbour, and
@@ -11,5 +12,4 @@
   not show that the subject stayed in its own.
 - **Cost:** each query reaches all gateways, so one that does not answer delays it by the timeout.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
-- **Script:** `testing/regressions/clients/contacts-omit-robots-of-other-site.py`.
-- Status: fixed
+- **Script:** `testing/system/test_contact_coverage.py`.

@@ -12,4 +12,4 @@
 - **Fix:** `check_surroundings` and `begin_contact` record a neighbour for which no contact is left. It is reported if the report has room,
   and otherwise the report is marked as truncated, so that it counts as a gap.
 - **Cost:** none.
-- **Test:** `testing/regressions/clients/contacts-truncated-without-warning.py`.
+- **Test:** `testing/system/test_contact_coverage.py`.

@@ -9,4 +9,4 @@
 - **Fix:** The client reports a correction as signed before it sends it, and the command prints its digest then.
 - **Cost:** None in speed or format.
 - **Runs:** 1 of 1, and 0 of 1 with `--control` (the exact ID).
-- **Test:** `testing/regressions/submission/correction-digest-follows-submission.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

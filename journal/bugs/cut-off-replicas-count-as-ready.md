@@ -1,5 +1,7 @@
 # Replicas without peers counted as ready
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** With three replicas cut off from all peers, `status` showed seven ready and a margin of two, while no revocation could commit.

@@ -9,4 +9,4 @@
   only record of the move and of other sites' addresses.
 - **Fix:** The agent keeps a second copy, reads it if the first is damaged, and repairs either at its start.
 - **Cost:** One more small file, written when the site or the gateways change.
-- **Test:** `testing/regressions/clients/damaged-site-file-strands-moved-robot.py`.
+- **Test:** `testing/system/test_agent_files.py`.

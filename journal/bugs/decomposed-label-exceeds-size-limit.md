@@ -9,4 +9,4 @@
 - **Runs:** 3 of 3, 0 of 1 with `--control` (form NFC), and 0 of 2 before that fix.
 - **Fix:** A cell that is invalid as written is parsed in composed form.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/decomposed-label-exceeds-size-limit.py`.
+- **Test:** `testing/system/test_command_results.py`.

@@ -1,5 +1,6 @@
 # deploy.yml during an interrupted recovery drops the operators
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `recover.yml` creates a cluster with the backup's operators, and can be run again after an interruption
   (`docs/backups.md`).
@@ -13,4 +14,4 @@
   `lost-*/backup.json` without `restored.json` beside it.
 - **Cost:** to abandon a recovery for an empty cluster, an operator must move that directory away.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no `deploy.yml`).
-- **Test:** `testing/regressions/recovery/deploy-during-recovery-drops-operators.py`.
+- **Test:** `testing/system/test_recovery_playbook.py`.

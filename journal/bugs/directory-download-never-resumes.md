@@ -1,6 +1,6 @@
 # An agent restarted an interrupted download of the gateway directory
 
-- **Status:** Fixed.
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code, by reading. A test with a mock gateway reproduced it.
 - **Symptom:** A directory that needed more than 5 s never arrived, so the agent did not follow a change of gateways. By calculation, that is
   the largest directory at a round trip of 80 ms, and about every second attempt at it with 10% loss per hop.

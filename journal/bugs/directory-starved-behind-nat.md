@@ -1,5 +1,6 @@
 # Robots behind one address could not download the gateway directory
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** Many of 1,400 robots behind one address had not learned a new gateway after a minute.
 - **Cause:** Lookups and directory chunks travel outside the session, so they shared the limit of 50 datagrams a second for

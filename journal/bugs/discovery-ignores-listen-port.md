@@ -16,5 +16,5 @@
   own gateways. They verify the replies themselves. An agent of 0.3.0 refuses the method, and the false report remains until it restarts.
 - **Cost:** with a fixed port, a lookup waits 1.8 s instead of 0.9 s for a silent gateway, `join` up to 2.7 s, and `doctor` 3 s longer.
   A client of the agent's socket can read the datagrams that the agent receives, which are not encrypted.
-- **Test:** `discovery-ignores-listen-port.py`, `join-ignores-listen-port.py` and `doctor-ignores-listen-port.py` in
+- **Test:** `testing/system/test_agent_network.py`, `testing/system/test_agent_join.py` and `testing/system/test_agent_join.py` in
   `testing/regressions/clients`.

@@ -1,6 +1,8 @@
 # A restart ended the low-disk warning (U13)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** A forecast of 5 days became one of 813 after the replica restarted.
 

@@ -1,6 +1,6 @@
 # One slow link keeps five working replicas from issuing leases
 
-- **Status:** fixed for round trips of up to 800 ms, open above that
+- **Status:** partly fixed for round trips of up to 800 ms, open above that
 - **Found by:** a model that wrote none of the code.
 - **Promise:** renewals need five working replicas (A1, B10), each with "a round trip of at most 400 ms to four" peers (`docs/deployment.md`).
 - **Symptom:** replicas 0 and 1 have a round trip of 440 ms, and all other links are fast. `status` says that two more may fail. Replicas 5 and 6 stop,

@@ -1,5 +1,6 @@
 # Ditto marks dropped rows from a revocation
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** With `"` for "as above" in a column before `id`, 3 of 5 robots were revoked, with exit code 0.
 - **Cause:** The CSV reader joined the rows between two marks into one cell. More generally, nothing compared the list

@@ -12,4 +12,4 @@
 - **Fix:** `probe_replica` records the round trip of any response, since each proves the replica's identity. So a recovering replica also passes
   the connection check of its peers, and no longer fails a gateway's check `uplink`. The check `readiness` reports the recovery.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/doctor-calls-recovering-replica-stopped.py`
+- **Test:** `testing/system/test_command_results.py`

@@ -1,6 +1,8 @@
 # Without a quorum, `doctor` called a running gateway stopped
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** It failed the gateway's own three ports as being in use by another program.
 

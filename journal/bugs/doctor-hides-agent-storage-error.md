@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (`doctor` has the agent's privileges).
 - **Fix:** `doctor` shows the running agent's `storage_error` as a warning.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/doctor-hides-agent-storage-error.py`.
+- **Test:** `testing/system/test_agent_files.py`.

@@ -1,5 +1,6 @@
 # `doctor` stops warning about a removed key's join token once the name is reused
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** commands warn about the usable join tokens of a removed operator. To change a role, an operator is
   removed and added again with a new key (`docs/cli.md`).
@@ -11,4 +12,3 @@
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the new key has another name).
 - **Test:** `testing/system/test_doctor.py`.
-- Status: fixed

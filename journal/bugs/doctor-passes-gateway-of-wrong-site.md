@@ -1,6 +1,8 @@
 # `doctor` passed gateways that were listed under the wrong site
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With the gateways of two sites of equal version swapped, every check passed.
 

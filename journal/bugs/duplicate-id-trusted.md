@@ -1,5 +1,6 @@
 # An ID that two neighbours showed was trusted (K1)
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** A check that listed a running robot's ID twice gave full speed, although one of the two robots had to be an
   impostor.
@@ -14,4 +15,4 @@
   Only a measured position or distance separates the two cases.
 - **Cost:** One hash map for each check. An application that merges sensors must list each robot once. The benchmark's row
   that repeated ten IDs ten times is gone, and `trusted_neighbours_give_no_limit_until_the_first_deadline` lists its ID once.
-- **Test:** `testing/regressions/clients/duplicate-id-trusted.py`, and `id_that_two_neighbours_show_is_untrusted`.
+- **Test:** `testing/system/test_library.py`, and `id_that_two_neighbours_show_is_untrusted`.

@@ -1,5 +1,6 @@
 # An earlier admission of one robot holds back a saved revocation of many
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the console sends every saved revocation of its key unless a robot has gained trust since the signature. The
   question about the 24 hours before it is documented, but not for an entry that "your client had already seen applied".
@@ -21,4 +22,4 @@
 - **Cost:** any other reinstatement that was signed before a revocation and applied after it loses to the revocation, as R5 orders.
   A key with a pending directory writes 8 bytes, without a sync, for each new log head that it reads.
 - **Runs:** 3 of 3 with the admission, 0 of 1 without, and 0 of 2 with release 0.3.0.
-- **Test:** `testing/regressions/submission/earlier-admission-holds-saved-revocation.py`, and `crates/operator/client/tests/client/saved.rs`
+- **Test:** `testing/system/test_console_submission.py`, and `crates/operator/client/tests/client/saved.rs`

@@ -1,6 +1,6 @@
 # Under rules version 4, the command line of 0.3.0 reports a lost quorum
 
-- **Status:** open during the upgrade from 0.3.0
+- **Status:** obsolete, because upgrades start from 0.4.0
 - **Found by:** a model that wrote none of the code.
 - **Promise:** exit code 5 means that a read had no quorum or a change was not sent; the cause names the replicas' state.
 - **Symptom:** against seven ready replicas with rules version 4, the command line of 0.3.0 fails after 10 s with
@@ -12,4 +12,3 @@
 - **Fix:** none is possible in a released client. Step 2 of the upgrade procedure puts command lines, consoles and backup jobs before
   the replicas, and quotes the error.
 - **Runs:** 2 of 2 with rules version 4, and 0 of 1 against replicas of 0.3.0.
-- **Test:** `testing/regressions/reports/earlier-client-reports-no-quorum.py`, expected to fail.

@@ -1,6 +1,6 @@
 # With a gateway of 0.3.0, every contact list warns of a gap in the suspect's reports
 
-- **Status:** open during the upgrade from 0.3.0
+- **Status:** obsolete, because upgrades start from 0.4.0
 - **Found by:** a model that wrote none of the code.
 - **Promise:** the answer says whose reports do not cover the whole period (`docs/exposure.md`).
 - **Symptom:** the suspect's agent ran throughout, and its report supplied the only contact. `robot explain --contacts` still
@@ -11,4 +11,3 @@
 - **Fix:** none; an old gateway does not tell the coverage, so the warning is the safe answer. Step 4 of the upgrade
   procedure mentions it.
 - **Runs:** 2 of 2 with a gateway of 0.3.0, and 0 of 1 with a new one.
-- **Test:** `testing/regressions/reports/earlier-gateway-makes-suspect-uncovered.py`, expected to fail.

@@ -1,5 +1,6 @@
 # An empty list of IDs selected a whole site
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** The HTTP API revoked all 20 robots of a site for `{"ids": [], "site": "north"}`.
 - **Cause:** An empty condition and an absent one deserialized to the same value. So did `zones`, `labels`, `search` and

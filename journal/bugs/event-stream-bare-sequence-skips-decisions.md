@@ -1,5 +1,6 @@
 # An event stream that resumes from a bare sequence skips decisions after a recovery
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a follower of the console's event stream resumes without a gap, or is told that the log is new (`docs/console.md`).
 - **Symptom:** a follower had read 5 decisions when the cluster was recovered. The new cluster acknowledged a revocation, and its
@@ -10,4 +11,3 @@
 - **Left:** a cluster from `init cluster --admin` looks like any other until its restore begins.
 - **Cost:** in a recovered cluster, a follower must resume with whole IDs. A console searches the log once, for its first bare sequence.
 - **Tests:** `event-stream-bare-sequence-skips-decisions.py` and `event-stream-ignores-manual-restore.py` in `testing/regressions/recovery`.
-- Status: fixed

@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
 - **Fix:** the command looks for a report first, and describes the gateways' errors only if it has none.
 - **Cost:** none.
-- **Test:** `testing/regressions/gateway/explain-ignores-report-behind-shared-name.py`.
+- **Test:** `testing/system/test_gateway_changes.py`.

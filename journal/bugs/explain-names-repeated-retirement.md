@@ -1,5 +1,6 @@
 # `robot explain` names a retirement that changed nothing
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `robot explain` names the cause of a robot's state (`docs/runbook.md`).
 - **Symptom:** an administrator retired a robot as stolen. Another site's operator repeated the retirement as "cleanup".
@@ -11,4 +12,3 @@
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second retirement).
 - **Test:** `testing/system/test_histories.py`.
-- Status: fixed

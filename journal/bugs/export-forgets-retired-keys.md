@@ -1,5 +1,6 @@
 # Moving the robots by export and import makes retired keys usable
 
+- **Status:** fixed; upgrades start from 0.4.0, and a lost audit entry no longer needs an export
 - **Found by:** a model that wrote none of the code.
 - **Promise:** "A retired robot's key can never be used again" (`docs/cli.md`). After a lost audit entry, the runbook, `qlease status` and
   step 1 of the upgrade say to export the robots and import them into a new cluster. None says what that drops.
@@ -8,8 +9,7 @@
 - **Cause:** `write_inventory_csv` in `crates/operator/client/src/inventory/csv_writer.rs` writes only current keys, and a retired robot
   has none. Only a restore submits `RetireRobotKeys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (a restore).
-- **Test:** `testing/regressions/recovery/export-forgets-retired-keys.py`.
-- **Status:** fixed; upgrades start from 0.4.0, and a lost audit entry no longer needs an export
+- **Test:** `testing/system/test_recovery.py`.
 - **Fix:** the new query `UsedRobotKeys` reads the keys from the state, so it needs no audit log. A full export adds a row without an ID for
   each key that no robot holds. An import retires them before it enrols a robot, and refuses a key that a robot of the cluster holds.
   `--ids-from` skips these rows.

@@ -1,5 +1,6 @@
 # A paused agent's reports count as covering the pause
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** reports have a gap if the agent was not running, and the answer says whose reports do not cover the
   period (`docs/exposure.md`).
@@ -12,4 +13,3 @@
 - **Cost:** a pause of under 10 s still counts as covered, which is within the stated accuracy of 30 s.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent is killed and restarted).
 - **Test:** `testing/system/test_contact_lists.py`.
-- Status: fixed

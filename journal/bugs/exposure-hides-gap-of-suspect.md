@@ -1,5 +1,6 @@
 # A list of contacts does not say that the suspect's own reports have a gap
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a robot is listed if the suspect named it, and the answer says whose reports do not cover the whole
   period (`docs/exposure.md`).
@@ -13,4 +14,3 @@
 - **Cost:** see there.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the agent keeps running).
 - **Test:** `testing/system/test_contact_lists.py`.
-- Status: fixed

@@ -1,6 +1,6 @@
 # A list of contacts hides gaps before a restored enrolment
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code, as a lead.
 - **Promise:** The answer says what it does not cover (`docs/exposure.md`).
 - **Symptom:** An ID was blocked before the period, and a restore enrolled it in `south` during it. Its list of contacts did not name a

@@ -1,5 +1,6 @@
 # A neighbour that stays listed as approaching is reported as near without end
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a robot is listed if its planner named the suspect as a neighbour, with times accurate to 30 s
   (`docs/exposure.md`).
@@ -13,4 +14,3 @@
 - **Cost:** a robot that has passed is treated like any other approaching robot.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the robot is in neither list for 5 s in between).
 - **Test:** `testing/system/test_contact_lists.py`.
-- Status: fixed

@@ -1,5 +1,6 @@
 # A list of contacts silently omits the site that the suspect has left
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a robot is listed if its planner named the suspect, and the answer says what it does not cover
   (`docs/exposure.md`).
@@ -13,4 +14,3 @@
 - **Cost:** one more read, for the list of sites.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (one label change, and both sites configured).
 - **Test:** `testing/system/test_contact_lists.py`.
-- Status: fixed

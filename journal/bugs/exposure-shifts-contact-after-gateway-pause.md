@@ -1,5 +1,6 @@
 # A frozen gateway moves contacts to the end of its pause
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the times of a contact list are accurate to 30 s (`docs/exposure.md`).
 - **Symptom:** eleven robots met the suspect, and the gateway was then frozen for 60 s. Five contacts were listed 50 to 55 s
@@ -13,4 +14,3 @@
   pause that also stops the gateway's clock, is still not measured.
 - **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control`.
 - **Script:** `testing/system/test_contact_lists.py`.
-- Status: fixed

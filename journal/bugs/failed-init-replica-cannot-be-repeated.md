@@ -1,5 +1,7 @@
 # A failed `init replica` could not be repeated
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** `init replica` failed on three full disks. Its repetition reported success and created nothing, so the new cluster never formed a quorum.

@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, 0 of 1 with `--control` (`systemctl` starts the replica), and 0 of 1 before that fix.
 - **Fix:** Only an outdated revision is cleared.
 - **Cost:** None.
-- **Test:** `testing/regressions/recovery/failed-start-blocks-playbook.py`.
+- **Test:** `testing/system/test_playbooks.py`.

@@ -18,5 +18,5 @@
 - **Cost:** trust that was added between the position and the signature, at most 5 minutes without a preview, holds a saved revocation
   until it is confirmed. The `.sequence` file has 16 bytes instead of 8, and a console rewrites it every 10 s, without a sync.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (a correct clock).
-- **Test:** `testing/regressions/submission/fast-clock-hides-later-trust.py`, and `processes.rs` and `saved.rs` in
+- **Test:** `testing/system/test_saved_decisions.py`, and `processes.rs` and `saved.rs` in
   `crates/operator/client/tests/client`.

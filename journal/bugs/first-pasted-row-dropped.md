@@ -1,5 +1,6 @@
 # The first row of a table without a header was dropped
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** In rows `Atlas`, `boreas` and `north-0001` with a second column, `atlas` stayed active, with exit code 0.
 - **Cause:** A first row without a recognizable ID was taken for a header and discarded. IDs without a digit were recognized

@@ -1,6 +1,6 @@
 # A host on the network can end leases and trust early (K4)
 
-- **Status:** fixed for established sessions, and open for a session that is being opened
+- **Status:** partly fixed for established sessions, and open for a session that is being opened
 - **Found by:** a model that wrote none of the code, by reading.
 - **Symptom:** A host without any key closed both of a robot's sessions, answered its hellos and claimed its removal, and the robot gave up
   its lease. A refuted notice also makes the robot ignore that gateway's notices for 10 minutes. P3 holds throughout.

@@ -1,5 +1,6 @@
 # Robots under a heading such as Keep were reinstated
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** IDs under `Keep revoked (aisle 3):` or `Keep`, or in `keep,north-0006`, were reinstated.
 - **Cause:** The reader recognized only some headings, and took the others for mistyped IDs, which hold back nothing.

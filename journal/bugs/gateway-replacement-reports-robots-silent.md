@@ -1,6 +1,8 @@
 # A new gateway counted the robots of its predecessor as silent
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** Directly after a replacement was published, its metrics called every running robot silent.
 

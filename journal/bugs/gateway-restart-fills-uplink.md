@@ -10,5 +10,5 @@
 - **Failed attempts:** Without the limit on handshakes, robots were slow for 0.1 to 1.1 s in three of 13 runs.
 - **Cost:** The protocol `qlease-feed/2`. Leases are up to 75 ms older for 5 s after congestion, or after a pause of the gateway. A start takes
   longer: up to 3 s instead of 1.6 with a round trip of 300 ms and two paused replicas. The queue still overflowed briefly in nine of the 24 runs.
-- **Test:** `testing/regressions/gateway/gateway-restart-fills-uplink.py`, and
+- **Test:** `testing/system/test_gateway_feeds.py`, and
   `feeds_are_throttled_for_5_s_after_five_have_met_a_queue_of_300_ms` in `crates/server/gateway/tests/core/standby.rs`.

@@ -1,6 +1,6 @@
 # Idle connections kept operators from a gateway's reports
 
-- **Status:** Fixed.
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** After a client without a key had opened 300 connections and sent nothing, an operator got no answer within 20 s. Join requests,
   contact lists and the gateways' metrics use the same port. Leases were not affected.

@@ -8,4 +8,4 @@
 - **Fix:** Reports omit a contact 2 s after the last call that names it, as they do if calls continue. Its authentication and the
   contacts of `begin_contact` are unchanged.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/idle-planner-prolongs-contact.py`.
+- **Test:** `testing/system/test_contact_coverage.py`.

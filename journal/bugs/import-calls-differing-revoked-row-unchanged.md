@@ -1,5 +1,6 @@
 # An import called a differing row of a revoked robot unchanged
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** `robot import --update` counted a revoked robot with a new `key_hash` as unchanged, and kept the old key.
 - **Cause:** For a robot that is not active, only the status was compared.

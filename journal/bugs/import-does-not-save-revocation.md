@@ -11,4 +11,4 @@
 - **Fix:** Such an import leaves [the same record](resend-succeeds-for-unplanned-removal.md), also if its preview fails. Separate decisions would
   lose the order of one robot's move and revocation.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/import-does-not-save-revocation.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

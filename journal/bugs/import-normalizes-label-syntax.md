@@ -14,7 +14,7 @@
 - **Fix:** The import parses the text as written. It looks a name up as written and then composed, and composes label values only if they
   stay valid. If a list is JSON or a rectangular table as written, characters that NFKC would turn into its syntax count as spaces.
 - **Cost:** An import no longer takes U+037E for a separator. None in format.
-- **Test:** `testing/regressions/submission/import-normalizes-label-syntax.py`. In `crates/operator/client/tests/client`,
+- **Test:** `testing/system/test_command_results.py`. In `crates/operator/client/tests/client`,
   `an_export_with_any_label_imports_and_selects_its_own_robots`, `a_fullwidth_comma_separates_cells_only_if_the_table_needs_it` and
   `a_site_or_zone_name_matches_as_written_or_else_in_composed_form`. The last took over the decomposed site name of
   `spreadsheet_variants_give_the_same_robot`.

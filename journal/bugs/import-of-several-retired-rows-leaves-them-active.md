@@ -1,5 +1,6 @@
 # Several retired rows with keys were imported as active robots
 
+- **Status:** fixed
 - **Found by:** a model that read the import while fixing another bug.
 - **Symptom:** With two rows of status `retired` and a `key_hash`, both enrolments applied and both retirements were
   rejected.

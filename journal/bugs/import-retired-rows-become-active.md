@@ -1,5 +1,6 @@
 # An import enrolled retired rows as active
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** A row with `retired` in a column `Robot Status` became an active robot, with exit code 0.
 - **Cause:** The column was ignored, and a row without a status is active.

@@ -1,5 +1,6 @@
 # A robot that was once moved repeats its join request in the wrong site
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the running agent repeats a join request until it has a lease, and `robot approve` enrols the waiting robots that hold the token.
 - **Symptom:** a robot joins north, is moved to south, and is retired and released. It gets a new key and repeats `join` with a token of north,
@@ -11,5 +12,4 @@
   that the robot is enrolled, but not that it waits.
 - **Cost:** one more lookup in each attempt of a moved robot that has a join request.
 - **Runs:** 2 of 2 with the trigger, 0 of 1 with `--control`.
-- **Script:** `testing/regressions/clients/join-after-move-asks-former-site.py`.
-- Status: fixed
+- **Script:** `testing/system/test_agent_join.py`.

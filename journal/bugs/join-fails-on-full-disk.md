@@ -8,4 +8,4 @@
 - **Fix:** On a full or read-only file system, a `join` that changes no setting sends its request without storing it, and warns.
   That needs a token that the robot has used, or a gateway that confirms its enrolment.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/join-fails-on-full-disk.py`.
+- **Test:** `testing/system/test_agent_join.py`.

@@ -1,6 +1,8 @@
 # `join` called a robot enrolled that nobody had approved
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With a damaged `join-request.toml` and an expired token, `join` exited with 0 and the state `enrolled`.
 
@@ -13,4 +15,4 @@ was set up with `init` never had a request, so `join` with an expired token stil
 
 **Cost.** None.
 
-**Test.** `testing/regressions/clients/join-reports-unapproved-robot-enrolled.py`.
+**Test.** `testing/system/test_agent_join.py`.

@@ -11,4 +11,4 @@
 - **Fix:** A used token keeps the configured gateways. It sets another site only if the robot has still to join. Its use is recorded after the
   configuration is written, so an interrupted `join` is completed.
 - **Cost:** Restoring a token's gateways takes a new token or an edit. 0.3.0 recorded no use, so the first `join` after the upgrade still copies them.
-- **Test:** `testing/regressions/clients/join-restores-replaced-gateways.py`.
+- **Test:** `testing/system/test_agent_join.py`.

@@ -9,4 +9,4 @@
   `listen_address = "0.0.0.0:0"`, although the user chose none. Changing it needs an edit and a restart on each robot.
 - **Fix:** A new configuration uses both IP versions if the host has them. On a kernel without IPv6, that address binds IPv4.
 - **Cost:** Existing configurations keep their address, which cannot be told from a deliberate one.
-- **Test:** `testing/regressions/gateway/joined-robot-cannot-follow-ipv6-gateway.py`.
+- **Test:** `testing/system/test_gateway_changes.py`.

@@ -14,5 +14,5 @@
   [some limits were missed on a third of all seeds](withholding-gateway-slows-dense-site.md) without any change.
 - **Cost:** One small item and one ciphertext for each such answer, within the existing rate limit of key exchanges. The format is
   unchanged, and only the sensing robot needs the fix.
-- **Test:** `testing/regressions/clients/key-exchange-deadlock-after-crash.py`,
+- **Test:** `testing/system/test_agent_network.py`,
   `one_sided_contact_survives_a_lost_pair_key_and_any_two_lost_items` and `one_sided_contact_converges_after_restarts_and_heavy_loss`.

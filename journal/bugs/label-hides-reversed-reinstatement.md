@@ -12,4 +12,4 @@
 - **Cost:** the report of a resend waits for these log reads. There are none for a robot that has only its enrolment, or no entry after
   the preview or log position.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no label change).
-- **Test:** `testing/regressions/submission/label-hides-reversed-reinstatement.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

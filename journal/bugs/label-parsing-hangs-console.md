@@ -1,5 +1,6 @@
 # Long label text occupied a thread of the console
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Found by reading: parsing took quadratic time, and a request may hold 1 MB of `a=b,`.
 - **Cause:** For each pair, the parser cleaned all the remaining text, before any check of size. The search for a table's ID

@@ -11,4 +11,4 @@
 - **Fix:** If the zones do not fit, the genesis state has only each site's first, and the restore adds the others in order. A larger file would not
   fit the response from which a backup reads it. `init cluster` checks the size.
 - **Cost:** One decision for each site of such a restore. A zone that an operator adds before it makes the restore refuse.
-- **Test:** `testing/regressions/recovery/large-genesis-blocks-recovery.py`.
+- **Test:** `testing/system/test_recovery.py`.

@@ -13,7 +13,7 @@
 - **Rejected:** one source for the update, which could trickle it. Three sources need 7 s for 10,000 robots, by their bytes.
 - **Measured, not built:** pacing in the client. Separate imports of 300 or 500 robots, at 300 robots a second, enrolled 10,000 in 33 s without ending a lease.
   But a client does not know a site's uplink, so 100,000 robots would take 330 s in every running site, against a target of 30 s.
-- **Test:** `testing/regressions/transport/large-import-ends-site-leases.py`, expected to fail.
+- **Test:** `testing/system/test_slow_links.py`, expected to fail.
 
 | Imported robots | Without a lease before | With shards |
 |--:|--:|--:|

@@ -13,4 +13,4 @@
   after three rotations were acknowledged in 2.9 to 4.8 s.
 - **Cost:** None. The response still waits behind the page that its connection is transferring.
 - **Test:** `responses_to_other_calls_defer_no_request` in `crates/operator/client/src/transport/progress.rs`, and
-  `testing/regressions/transport/large-read-defers-epoch-requests.py`.
+  `testing/system/test_slow_links.py`.

@@ -9,4 +9,4 @@
 - **Cost:** on a slow link, an unknown outcome can be reported after up to seven timeouts instead of one.
 - **Runs:** before the fix, 2 of 2 at 600 kbit/s and 2 of 2 at 1 Mbit/s. After it, 0 of 3 (45 to 53 s) and 0 of 8 (24 to 28 s).
 - **Incomplete:** at 400 kbit/s it needed [a second fix](slow-upload-times-out-revocation.md).
-- **Test:** `testing/regressions/transport/large-revocation-times-out-on-slow-link.py`
+- **Test:** `testing/system/test_slow_links.py`

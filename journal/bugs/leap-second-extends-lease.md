@@ -1,5 +1,6 @@
 # A leap second extended a lease by 1 s (K2)
 
+- **Status:** fixed
 - **Found by:** A review of the code against chrony's manual.
 - **Symptom:** In simulation, replicas that all stepped back by 1 s signed quorum time at once. A robot that measures then
   can use a lease from before the step for 1 s longer.

@@ -12,4 +12,4 @@
 - **Fix:** A check stays queued until it is sent. If the queue of 256 loses one, the library sends an invalid check, which
   [marks the interval](malformed-id-hides-other-contacts.md).
 - **Cost:** Such a contact is dated at the end of the stall, and is authenticated for 2 s although the neighbour has left.
-- **Test:** `testing/regressions/clients/library-drops-contacts-of-agent-stall.py`, and a unit test in `sensed_robots.rs`.
+- **Test:** `testing/system/test_contact_coverage.py`, and a unit test in `sensed_robots.rs`.

@@ -9,4 +9,4 @@
   inherited descriptor keeps the connection open. By reading, the same holds for a request timeout and for an `EntryChallenge`.
 - **Fix:** The stream that all client connections share shuts down when the process that connected drops it.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/library-fork-child-keeps-contacts.py`.
+- **Test:** `testing/system/test_library.py`.

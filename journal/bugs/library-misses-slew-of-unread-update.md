@@ -12,4 +12,4 @@
 - **Fix:** an update has the field `slew_offset_us`, the offset for which the agent computed its deadlines. With an agent of 0.3.0 the
   library still reads the offset itself.
 - **Cost:** about 25 bytes in each update on the Unix socket.
-- **Test:** `testing/regressions/clients/library-misses-slew-of-unread-update.py`. It compares the deadlines.
+- **Test:** `testing/system/test_clock_slew.py`. It compares the deadlines.

@@ -10,4 +10,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control`.
 - **Fix:** the fingerprint includes unidentified neighbours.
 - **Cost:** none.
-- **Test:** `testing/regressions/clients/library-never-sends-unidentified-neighbour.py`.
+- **Test:** `testing/system/test_library.py`.

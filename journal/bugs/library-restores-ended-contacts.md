@@ -1,5 +1,6 @@
 # The library begins a contact again after `end_contact` timed out behind another thread
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `end_contact` ends the contact, and a client is thread-safe. Version 0.3.0 ended it even if the call failed.
 - **Symptom:** ten threads ended 40 contacts while the agent was frozen for 7 s. Afterwards the library began 26 of them again, and they
@@ -11,5 +12,4 @@
   contacts, and reconnects if it still had one.
 - **Cost:** such a contact lasts until the next request or reconnection.
 - **Runs:** 2 of 2 with the C library, 1 of 1 with the Python package, 0 of 1 with `--control`, and 0 of 2 with the libraries of 0.3.0.
-- **Script:** `testing/regressions/clients/library-restores-ended-contacts.py`.
-- Status: fixed
+- **Script:** `testing/system/test_library.py`.

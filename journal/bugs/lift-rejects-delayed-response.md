@@ -1,5 +1,6 @@
 # A lift rejects an admitted robot whose response is slow or overtaken
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the ID, the nonce and the response of a challenge can travel over any channel. No time limit is stated.
 - **Symptom:** a correct response that takes 3.2 s, as through a fleet manager that polls, is rejected with "the authenticator does not match the
@@ -15,5 +16,4 @@
   apply until both the lift's library and its agent are upgraded.
 - **Tests:** the script, and the last three in `crates/robot/robot/src/peer/tests/application.rs` (order, timeout and revocation).
 - **Runs:** 2 of 2 with the delay, 0 of 1 with `--control`. The overtaken response: 2 of 2, and 0 of 2 without the message; the script omits it.
-- **Script:** `testing/regressions/clients/lift-rejects-delayed-response.py`.
-- Status: fixed
+- **Script:** `testing/system/test_library.py`.

@@ -10,4 +10,4 @@
   no robot was slowed with them.
 - **Fix:** The overload state is removed. No release had it.
 - **Cost:** [An overloaded radio](radio-overload-ends-leases.md) leaves robots without a lease for half of the time again, instead of a quarter.
-- **Test:** `testing/regressions/gateway/long-round-trip-counts-as-overload.py`.
+- **Test:** `testing/system/test_gateway_changes.py`.

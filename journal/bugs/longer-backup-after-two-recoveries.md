@@ -1,6 +1,6 @@
 # After two recoveries, a longer backup of the first cluster undoes the second one's decisions
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore applies only the removals that no earlier restore has applied (`docs/backups.md`), and a delayed enrolment
   cannot undo an acknowledged removal (R5).

@@ -1,6 +1,6 @@
 # The list of a longer backup's restore cannot be reinstated
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** `robot reinstate --ids-from` reinstates the robots that a restore lists (`docs/runbook.md`), also after a longer
   backup was applied (`docs/backups.md`).

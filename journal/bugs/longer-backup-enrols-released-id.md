@@ -1,6 +1,6 @@
 # A longer backup enrols a robot that the new cluster has retired
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a delayed enrolment cannot undo an acknowledged removal (R5). The restore of a longer backup names a robot with another
   status, and leaves it unchanged (`docs/backups.md`).

@@ -1,6 +1,6 @@
 # A longer backup does not remove a robot that was retired and released
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** `backup restore` applies a longer backup to a recovered cluster (`docs/backups.md`), and keys that the backup had
   removed stay unusable (`docs/runbook.md`).

@@ -1,6 +1,6 @@
 # A longer backup loses the revocation of a retired robot's successor
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore applies each removal that no earlier restore has applied (`docs/backups.md`).
 - **Symptom:** `amr-1` was retired in the first backup. In a longer one, the ID had a successor that was revoked as stolen. That restore

@@ -1,6 +1,6 @@
 # A longer backup does not add trust that a shorter one lacked
 
-- **Status:** closed; [a restore no longer merges](../exact-restore.md), and `backup diff` lists those decisions
+- **Status:** obsolete; [a restore no longer merges](../exact-restore.md), and `backup diff` lists those decisions
 - **Found by:** a model, by reading during a related fix.
 - **Symptom:** a longer backup that is restored over a shorter one applies its removals and new robots. It only names its later
   reinstatements, admissions, labels, operators and gateway keys, and exits with 0.

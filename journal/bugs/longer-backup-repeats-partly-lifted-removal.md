@@ -1,5 +1,6 @@
 # A longer backup repeats a removal that it has lifted from another robot
 
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a longer backup applies its further removals. For a robot with another status or key, the restore "names the robot, and
   leaves it unchanged" (`docs/backups.md`).
@@ -10,5 +11,4 @@
   `restore_removals` from repeating a removal. The digest covers the robots for which the removal is still in force, and those differ.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (the longer backup lifts nothing).
 - **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
-- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix and cost:** those of `restore-by-other-key-repeats-removals.md`. A restore decides for each robot whether a removal is new.

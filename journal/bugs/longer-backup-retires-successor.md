@@ -1,6 +1,6 @@
 # A longer backup retires the successor of a retired robot
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** the restore of a longer backup names a robot with another status or key, and leaves it unchanged (`docs/backups.md`).
 - **Symptom:** `amr-1` was retired after the first backup. After the recovery, the operator repeated the retirement, released the ID and

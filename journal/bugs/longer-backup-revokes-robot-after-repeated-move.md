@@ -1,6 +1,6 @@
 # A longer backup revokes a robot from which it took no site or zone
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore revokes a robot for a site or zone that the backup has newly taken from it, and only names other differences
   (`docs/backups.md`).

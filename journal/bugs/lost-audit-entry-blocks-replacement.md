@@ -1,5 +1,6 @@
 # A cluster that lacks an old audit entry can never replace a replica
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the data directories of 0.3.0 stay valid in an upgrade (`CHANGELOG.md`), and a replica with suspect keys can be
   replaced (`docs/deployment.md`).
@@ -19,4 +20,3 @@
   intact copy).
 - **Test:** `testing/system/test_replica_disks.py`.
   It also starts the new replica, and needs its vote. A test in `health.rs` covers the cases that must still be refused.
-- Status: fixed

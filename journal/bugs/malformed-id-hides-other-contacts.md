@@ -13,4 +13,4 @@
 - **Fix:** The library sends the well-formed neighbours of an invalid check. For any rejected arguments, the agent records those, and marks the
   interval as truncated. After text that is not UTF-8 in C, the robot is therefore uncovered, but not listed.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/malformed-id-hides-other-contacts.py`, and a unit test in `sensed_robots.rs`.
+- **Test:** `testing/system/test_contact_coverage.py`, and a unit test in `sensed_robots.rs`.

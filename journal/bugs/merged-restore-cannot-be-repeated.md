@@ -1,6 +1,6 @@
 # An interrupted restore of a second cluster cannot be repeated
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** The backups of two clusters without a common robot were restored into one. The second restore failed after its removals, and its repetition was refused.
 - **Cause:** The check for robots in common with an earlier source counted those that the same restore had added.

@@ -9,4 +9,4 @@
   `follow_changes` then finds the two files unequal, and stores the empty state in both.
 - **Fix:** The agent reads the copy after any error.
 - **Cost:** To reset the stored site, both files must be deleted.
-- **Test:** `testing/regressions/clients/missing-site-file-overwrites-copy.py`.
+- **Test:** `testing/system/test_agent_files.py`.

@@ -1,5 +1,7 @@
 # A mounted key file stopped the replica at the next rotation
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Three replicas had `attestation.key` as a bind mount, as containers supply secrets. After `rotate-keys` they signed nothing, also after a restart.

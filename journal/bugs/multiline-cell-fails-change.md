@@ -1,5 +1,6 @@
 # A note of two lines in another column fails a change
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** other columns select nothing, and do not change the exit code (`docs/cli.md`).
 - **Symptom:** a valid CSV file has the quoted note `hit rack 7, then`, a line break, `stopped at dock 2`. `revoke` applies
@@ -11,4 +12,3 @@
 - **Cost:** such a note that mentions a robot still gives exit code 3.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no line break).
 - **Script:** `crates/operator/client/tests/client/id_lists.rs`.
-- Status: fixed

@@ -1,6 +1,8 @@
 # New directories were not durable
 
-Status: fixed. Found by a model that wrote none of the code, by reading and with `strace`.
+- **Status:** fixed
+
+Found by a model that wrote none of the code, by reading and with `strace`.
 
 **Symptom.** `keygen --out-dir keys/admin` synced neither `keys` nor its parent, so a power loss could drop a new key. The
 first saved revocation and a robot's key had the same gap.

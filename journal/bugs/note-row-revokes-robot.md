@@ -1,5 +1,6 @@
 # The output denied that a row with a note selected its robot
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** `north-0012 is fine, leave it` revoked north-0012, as documented, while the output said that the row selects
   no robot.

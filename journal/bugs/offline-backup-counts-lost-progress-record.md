@@ -9,4 +9,4 @@
 - **Fix:** Such a directory supplies its decisions, but does not count. One of 0.3.0, which never had the file, still counts.
 - **Cost:** An intact directory that was copied without the file does not count either.
 - **Runs:** 1 of 1, and 0 of 1 with `--control` (the file stays).
-- **Test:** `testing/regressions/recovery/offline-backup-counts-lost-progress-record.py`.
+- **Test:** `testing/system/test_recovery.py`.

@@ -1,5 +1,7 @@
 # One truncated database ended an offline backup
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** `backup create --data-dir` panicked on one of four directories, although the other three were intact.
@@ -8,4 +10,4 @@
 
 **Cost.** Nothing measurable: only the error path changes.
 
-**Test.** `testing/regressions/recovery/offline-backup-panics-on-truncated-database.py`.
+**Test.** `testing/system/test_recovery.py`.

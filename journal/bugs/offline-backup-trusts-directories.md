@@ -1,5 +1,6 @@
 # An offline backup without a trust bundle trusted the directories
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code, by reading.
 - **Symptom:** without a readable trust bundle, `backup create --data-dir` took the cluster that most directories name. A false majority
   gave a "verified" and "complete" backup, with a warning and exit code 0.

@@ -10,4 +10,4 @@
 - **Runs:** 3 of 3, and 0 of 1 with `--control` (one `join`).
 - **Fix:** `join` stores no request once the robot has moved to another site.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/offline-join-restores-former-site.py`.
+- **Test:** `testing/system/test_agent_join.py`.

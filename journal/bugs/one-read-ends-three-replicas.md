@@ -1,5 +1,7 @@
 # One read of the audit log ended every replica with a damaged entry
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Three replicas each had a flipped bit in a different old entry. `audit list` ended all three, and the cluster lost its quorum.

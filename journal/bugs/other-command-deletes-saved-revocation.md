@@ -1,5 +1,6 @@
 # A failed command of another kind deletes a saved revocation
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a revocation is saved until it is applied, or until a command has shown why it was not.
 - **Symptom:** the revocation of a robot that was not yet enrolled was saved during an outage. `robot label` for that ID failed, and
@@ -10,4 +11,4 @@
   supersedes nothing.
 - **Cost:** a saved revocation of only unknown IDs stays after a failed repetition, until a resend shows its result.
 - **Runs:** 3 of 3 with `robot label`, 0 of 1 without. Release 0.3.0 also shows it.
-- **Test:** `testing/regressions/submission/other-command-deletes-saved-revocation.py`, and `crates/operator/client/tests/client/saved.rs`
+- **Test:** `testing/system/test_saved_decisions.py`, and `crates/operator/client/tests/client/saved.rs`

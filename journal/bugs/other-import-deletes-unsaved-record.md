@@ -10,4 +10,4 @@
 - **Runs:** 3 of 3, and 0 of 1 with `--control` (another file name).
 - **Fix:** The record is keyed by the file's content.
 - **Cost:** After the import of an edited file, a resend exits with 3 once.
-- **Test:** `testing/regressions/submission/other-import-deletes-unsaved-record.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

@@ -1,5 +1,6 @@
 # `--out` overwrites the console's token
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `--out` never replaces a key, token, configuration or device (`docs/cli.md`).
 - **Symptom:** `robot export --out` replaced the file of `console --token-file` with exit code 0. It also replaced `genesis.bin`.
@@ -9,5 +10,4 @@
   replaced only by a command that can decode it as its own output.
 - **Cost:** an export does not replace a UTF-16 file, or a damaged lease.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control`.
-- **Script:** `testing/regressions/submission/out-option-destroys-console-token.py`.
-- Status: fixed
+- **Script:** `testing/system/test_command_results.py`.

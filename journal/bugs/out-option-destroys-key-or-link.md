@@ -1,6 +1,8 @@
 # `--out` overwrote private keys and replaced symbolic links
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** `robot export --out operator.key` exited with 0 and destroyed the key. Given a link, it replaced the link.
 
@@ -14,4 +16,4 @@ and backups reuse a name. Judging by mode 0600 was rejected, because a strict um
 
 **Cost.** An existing output must be readable, and up to 4 MiB of it are read.
 
-**Tests.** `testing/regressions/submission/out-option-destroys-key-or-link.py`, and the `output_` tests in `config/tests/files.rs`.
+**Tests.** `testing/system/test_command_results.py`, and the `output_` tests in `config/tests/files.rs`.

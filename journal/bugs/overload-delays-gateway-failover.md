@@ -17,4 +17,4 @@
   lease. No batch left during that renewal, and retransmissions stayed with the preferred gateway.
 - **Fix:** The overload state is removed. No release had it.
 - **Cost:** [An overloaded radio](radio-overload-ends-leases.md) leaves robots without a lease for half of the time again, instead of a quarter.
-- **Test:** `testing/regressions/gateway/overload-delays-gateway-failover.py`.
+- **Test:** `testing/system/test_gateway_changes.py`.

@@ -1,6 +1,8 @@
 # A connection stalled for good after a brief loss of its route
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** The replicas had no route to a gateway for 2 s. Leases returned, but the next large update never arrived, and
 the site had no lease for minutes. The same stall was once seen between the console and the replicas.
@@ -15,4 +17,4 @@ variant survives.
 
 **Cost.** One more system call for each paced write.
 
-**Test.** `testing/regressions/transport/pacer-stalls-feeds-after-route-loss.py`.
+**Test.** `testing/system/test_slow_links.py`.

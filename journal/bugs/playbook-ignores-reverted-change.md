@@ -11,4 +11,4 @@
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (no firewall).
 - **Fix:** The playbook clears the record before it changes a host. The records of the time servers, the package and the running agent had the same gap.
 - **Cost:** One more task for each restart.
-- **Test:** `testing/regressions/recovery/playbook-ignores-reverted-change.py`.
+- **Test:** `testing/system/test_playbooks.py`.

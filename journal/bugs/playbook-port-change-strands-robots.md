@@ -12,4 +12,4 @@
 - **Fix:** The playbook refuses to take away every address that a site's robots know, and prints the command that publishes both. Only the operator
   knows when every robot has been running.
 - **Cost:** Such a change takes two runs.
-- **Test:** `testing/regressions/recovery/playbook-port-change-strands-robots.py`.
+- **Test:** `testing/system/test_playbooks.py`.

@@ -8,4 +8,4 @@
 - **Cause:** `deploy/ansible/tasks/check_gateway_addresses.yml` assumed that a published host outside the inventory keeps running.
 - **Fix:** If any published host is one of the site's gateways in the inventory, one of those must have a published address.
 - **Cost:** The playbook also refuses that change if the outside gateway runs. It prints the command that publishes the new address first.
-- **Test:** `testing/regressions/recovery/playbook-port-guard-counts-dead-host.py`.
+- **Test:** `testing/system/test_playbooks.py`.

@@ -9,5 +9,5 @@
 - **Cause:** `deploy/ansible/deploy.yml` ran `qlease keygen replica` without `--suite`.
 - **Fix:** It passes the suite of the control machine's trust bundle, or during a recovery that of the lost cluster's. A first cluster gets the default.
 - **Cost:** None.
-- **Test:** `testing/regressions/recovery/playbook-resets-signature-suite.py` covers the recovery. The replacement of a host
+- **Test:** `testing/system/test_recovery_playbook.py` covers the recovery. The replacement of a host
   was run once before the fix and once after it, and has no test with this suite in CI.

@@ -1,6 +1,8 @@
 # The shared console got no refresh token from some providers (K18)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** With a provider that needs the scope `offline_access`, each session ended with its identity token, after a few minutes.
 

@@ -1,5 +1,6 @@
 # A quoted cell between two line breaks revokes the robot that it mentions
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** other columns select nothing (`docs/cli.md`).
 - **Symptom:** in a CSV file `id,contacts`, the only quoted cell holds a line break, `north-0003` and a line break. `revoke`
@@ -11,4 +12,3 @@
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second line break).
 - **Script:** `crates/operator/client/tests/client/id_lists.rs`.
-- Status: fixed

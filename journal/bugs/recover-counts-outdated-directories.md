@@ -7,4 +7,4 @@
 - **Cause:** The playbook counted directories without comparing their lengths with the backup's.
 - **Fix:** No directory counts if the backup is longer than all of them. The robots are then restored as revoked, for review.
 - **Cost:** A backup from another disk with an unacknowledged last decision also causes that review.
-- **Test:** `testing/regressions/recovery/recover-counts-outdated-directories.py`.
+- **Test:** `testing/system/test_recovery_playbook.py`.

@@ -1,6 +1,6 @@
 # A resumed recovery ignored `qlease_confirm_robots`
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** with the option given only on the second run, robots came back active.
 - **Cause:** only the selection read the option, and a resumed run skipped the selection.

@@ -1,5 +1,6 @@
 # A recovery reused the backup of an abandoned run
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** an operator interrupted `recover.yml` and started the old cluster again. A later recovery dropped the revocations made in
   between, and called itself complete.
@@ -10,5 +11,5 @@
   not if its replica has started since. A backup that is longer than the one from which the new cluster was created is refused.
 - **Cost:** a resumed run exports again. Every run verifies `qlease_backup_files`. `backup create` and `backup verify` print the identity
   keys' fingerprints in JSON.
-- **Tests:** `testing/regressions/recovery/recover-stale-selection.py`, and `recover-checks-guards-on-each-run.py` and
-  `recover-counts-damaged-directory.py`.
+- **Tests:** `testing/system/test_recovery_playbook.py`, and `testing/system/test_recovery_playbook.py` and
+  `testing/system/test_recovery_playbook.py`.

@@ -1,6 +1,6 @@
 # `recover.yml` stops at a skipped removal
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that read the playbook.
 - **Symptom:** between two runs, an operator released an ID that the backup revokes. The restore exited with 3, and the playbook stopped
   before it gave the robots the new trust bundle.

@@ -1,5 +1,6 @@
 # A recovered cluster accepts the key of a replaced replica again
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** keys that the backup had removed stay unusable after a restore (`docs/runbook.md`), and a replaced replica's key is
   never accepted again (`docs/protocol/replica.md`).
@@ -13,5 +14,5 @@
   them; the restore completes there, and says that it must be repeated after the upgrade.
 - **Cost:** a new command in rules version 4, and the audit action `retire_replica_keys`.
 - **Runs:** 2 of 2 with the trigger, and 0 of 2 with `--control` (no recovery).
-- **Test:** `testing/regressions/recovery/recovery-forgets-replaced-replica-key.py`, and
+- **Test:** `testing/system/test_recovery.py`, and
   `a_restore_of_any_history_reproduces_the_whole_state_or_is_refused` in `crates/operator/client/tests/client/restore.rs`.

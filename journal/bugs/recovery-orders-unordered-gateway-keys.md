@@ -8,4 +8,4 @@
 - **Fix:** `list_genesis_keys` in `crates/operator/client/src/feed_access.rs` repeats such keys in reverse. The midpoint of a key's positions
   gives its age, so none of them supersedes another.
 - **Cost:** those keys appear twice in the genesis state. Its format is unchanged.
-- **Test:** `testing/regressions/recovery/recovery-orders-unordered-gateway-keys.py`.
+- **Test:** `testing/system/test_recovery.py`.

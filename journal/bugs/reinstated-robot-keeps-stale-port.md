@@ -12,4 +12,4 @@
 - **Runs:** 3 of 3, also 1 of 1 with 0.3.0, and 0 of 2 with `--control`.
 - **Fix:** Notices give the reason only for 3 s, or until a renewal fails if that is later. They withdraw the lease as before.
 - **Cost:** A revoked robot that reaches no gateway or quorum says so instead of `no_grant`, as one without notices does.
-- **Test:** `testing/regressions/clients/reinstated-robot-keeps-stale-port.py`.
+- **Test:** `testing/system/test_agent_network.py`.

@@ -1,6 +1,6 @@
 # A reinstatement trusts a key that the restored backup retired
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** keys that the backup had removed stay unusable (`docs/runbook.md`), and a retired key can never be used again.
 - **Symptom:** a longer backup had replaced the stolen key of `amr-1`. Its restore revoked `amr-1`, and also `amr-2`, which the new

@@ -8,4 +8,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (an unknown method).
 - **Fix:** The agent closes the relayed socket if the request that opened it fails.
 - **Cost:** None.
-- **Test:** `testing/regressions/clients/rejected-relay-starts-datagram-stream.py`.
+- **Test:** `testing/system/test_agent_files.py`.

@@ -11,4 +11,4 @@
 - **Runs:** 3 of 3, and 0 of 1 with `--control` (another operator is removed).
 - **Fix:** After a failure, `decision submit` sends the proposal again without the approvals of removed keys.
 - **Cost:** One more read.
-- **Test:** `testing/regressions/submission/removed-approver-leaves-outcome-unknown.py`.
+- **Test:** `testing/system/test_command_results.py`.

@@ -1,5 +1,6 @@
 # A replica reports a repaired audit log, but cannot start again
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** *ready* means that another replica may now fail. A damaged audit entry is fetched again, and any other damage ends
   the process (`docs/protocol/replica.md`).
@@ -15,4 +16,3 @@
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (the same damage without the header's 24 bytes).
 - **Test:** `testing/system/test_replica_disks.py`.
   `an_append_repairs_the_header_of_the_audit_segment` in the replica's `tests/storage.rs` covers the storage alone.
-- Status: fixed

@@ -9,4 +9,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (another operator is removed).
 - **Fix:** Only an unacknowledged proposal is sent again.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/repeated-proposal-prints-two-results.py`.
+- **Test:** `testing/system/test_command_results.py`.

@@ -1,5 +1,6 @@
 # The upgrade's repeated restore revokes working robots and opens a retired site
 
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** the upgrade keeps a running fleet's decisions. One of its steps is "If you recovered with 0.3.0, repeat
   `backup restore` after step 3", only to retire replica keys (`CHANGELOG.md`).
@@ -14,7 +15,6 @@
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (no change between the restores). One recovery with 0.3.0, followed by the
   upgrade, also revoked the admitted robots.
 - **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
-- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix:** the replay records the log sequence of each move and zone removal. A restore revokes a robot only for one that no earlier restore
   covered. It does not open a site that an operator retired, or retire one that an operator has changed, and names such sites.
 - **Cost:** see `restore-by-other-key-repeats-removals.md`.

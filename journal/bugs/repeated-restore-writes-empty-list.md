@@ -1,6 +1,6 @@
 # A repeated restore listed no unconfirmed robot
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** the second run wrote an empty file while every robot still awaited confirmation.
 - **Cause:** the list held only the robots that the run itself enrolled.

@@ -1,6 +1,6 @@
 # Each repeated revocation of one robot adds 0.8 s to a restore
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** no document bounds a restore's duration. The code expects about 300 revocations a second.
 - **Symptom:** a backup with 40 revocations of one robot takes 31 s to restore, and one with a revocation for each of 40 IDs takes 3 s. By extrapolation, a monitor that

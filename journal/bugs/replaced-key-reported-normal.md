@@ -1,6 +1,8 @@
 # A robot stayed "normal" after its key was replaced (U12)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** After `qlease robot rotate-key`, the console showed "Normal" and "No known problem" for about 32 s, while the robot was slowed.
 

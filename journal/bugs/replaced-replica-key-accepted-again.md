@@ -1,5 +1,7 @@
 # `replace-replica` accepted the keys of a replica that had been replaced
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** An administrator passed the first `replica.pub` of a replica that had since been replaced as compromised. The command succeeded, and a holder of the old keys became a voter again.

@@ -1,5 +1,6 @@
 # A replica that is replaced on its own host registers its predecessor's attestation key
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** replacing a replica retires its lost or suspect keys, and is the procedure for rotating an identity key.
 - **Symptom:** an operator deletes `identity.key`, `attestation.key`, `replica.pub` and the data directory, runs `keygen replica` in the same

@@ -1,5 +1,7 @@
 # A truncated database made the replica panic
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** After a kill and the loss of the last page of `state.redb`, the start ended with exit code 101 and named no remedy.

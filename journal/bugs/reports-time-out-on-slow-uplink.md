@@ -20,5 +20,5 @@
 - **Limit:** a fetch ends after 35 s, when all its reports are stale. By calculation, 10,000 robots with the longest IDs need 30 s at 0.5 Mbit/s.
 - **Cost:** on a slow link the console notices a dead gateway after up to 10 s instead of 2 s. After packet loss, its next connection
   can start up to 10 s later. Modes lag by up to twice the time of a fetch.
-- **Test:** `testing/regressions/gateway/reports-time-out-on-slow-uplink.py`, and those in `crates/operator/console/src/report_poller.rs`
+- **Test:** `testing/system/test_gateway_feeds.py`, and those in `crates/operator/console/src/report_poller.rs`
   and `crates/platform/net/tests/slow_response.rs`.

@@ -1,5 +1,6 @@
 # The manual contradicted itself on exit codes without a quorum
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** the runbook promised exit code 4 whenever a revocation reached a replica, and its resend loop seemed able to end
   with 5 and nothing sent.

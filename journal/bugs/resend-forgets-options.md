@@ -1,5 +1,6 @@
 # A resend forgot `--block-unknown` and the IDs that were left out
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** by reading: a resend reported an unknown ID instead of blocking it, and could exit with 0 although the original
   command had left IDs out.

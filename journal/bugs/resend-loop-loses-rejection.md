@@ -10,4 +10,4 @@
 - **Runs:** 3 of 3, and 0 of 2 with `--control` (no link failure, exit code 3).
 - **Fix:** Only a resend that does not exit with 4 deletes rejected changes.
 - **Cost:** Each run of the loop names the rejection.
-- **Test:** `testing/regressions/submission/resend-loop-loses-rejection.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

@@ -9,5 +9,5 @@
   eight revocations 8.6 MB, against 3.0 and 5.8 MB with 0.3.0. A removal now counts if its decision has 100 changes or more. The check
   before the send still reads them all, as in 0.3.0, because a limit there could skip its question.
 - **Cost:** That note appears also if the older entries have no reinstatement.
-- **Test:** `testing/regressions/submission/resend-reads-whole-history.py`, and `the_search_for_a_reversed_entry_ends_after_three_bulk_removals`
+- **Test:** `testing/system/test_saved_decisions.py`, and `the_search_for_a_reversed_entry_ends_after_three_bulk_removals`
   in `crates/operator/client/tests/client/saved.rs`.

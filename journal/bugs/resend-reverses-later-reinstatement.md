@@ -1,5 +1,6 @@
 # `decision resend` reversed a later reinstatement without asking
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** a reinstatement was signed before a saved revocation, but applied after it. The resend revoked the robot without a
   question.
@@ -12,5 +13,5 @@
   client then finds.
 - **Cost:** a revocation without a quorum can wait for a confirmation that hindsight shows to be needless. A reinstatement
   writes one small file.
-- **Test:** `testing/regressions/submission/resend-reverses-later-reinstatement.py`, and `processes.rs` and `saved.rs` in
+- **Test:** `testing/system/test_saved_decisions.py`, and `processes.rs` and `saved.rs` in
   `crates/operator/client/tests/client`.

@@ -1,5 +1,6 @@
 # A lifted revocation was reported as in force
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** a removed operator's `decision resend` exited with 0 for a revocation that had been lifted. `decision status` did
   so for any operator, and both did for a robot with more than eight revocations.
@@ -8,5 +9,5 @@
 - **Fix:** a failed read gives the state `unverifiable` and exit code 3. `status` exits with 3 for an undone removal, and with 4
   if it cannot read the decision. For unrecorded revocations the client searches the robot's history for a lift.
 - **Cost:** that search reads the log entries since the revocation.
-- **Test:** `testing/regressions/submission/resend-succeeds-for-lifted-revocation.py`, `a_lifted_revocation_is_not_taken_for_…` in
+- **Test:** `testing/system/test_saved_decisions.py`, `a_lifted_revocation_is_not_taken_for_…` in
   `crates/operator/client/tests/client/saved.rs`, and `check_unsent_revocation` in the command-line tests.

@@ -13,4 +13,4 @@
 - **Fix:** The command says that it must be repeated, and leaves a record in the pending directory. `decision resend` names it once and exits with 3.
   A repetition with a quorum deletes the record. Exit code 1 would be simpler, but a script that repeats the command on 5 would then stop revoking.
 - **Cost:** One small file. After a repetition with other conditions, a resend exits with 3 once.
-- **Test:** `testing/regressions/submission/resend-succeeds-for-unplanned-removal.py`.
+- **Test:** `testing/system/test_saved_decisions.py`.

@@ -13,5 +13,5 @@
   of an agent that has not yet stored a bundle lasts for one epoch. A copy in the agent's socket directory was rejected, because other users may be able to write there.
 - **Cost:** About 100 kB on a gateway and 64 kB on a robot, and a test write every 30 s. A gateway that is stopped during a write serves for
   up to 10 s more. After a restart, a gateway fetches earlier epoch changes only when a robot asks for them.
-- **Tests:** `restarted-gateway-forgets-replaced-key.py` and `state-directory-faults-lose-epoch.py` in `testing/regressions/gateway`, and
+- **Tests:** `testing/system/test_gateway_epochs.py` and `testing/system/test_gateway_epochs.py` in `testing/regressions/gateway`, and
   `r11_gateway_stores_one_bundle_for_each_cluster`. `.ci/check-playbook` checks the unit.

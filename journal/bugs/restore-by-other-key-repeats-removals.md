@@ -1,5 +1,6 @@
 # A second restore by another administrator retires an active robot
 
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a longer backup applies its further removals. For a robot with another status or key, the restore "names the robot, and
   leaves it unchanged" (`docs/backups.md`). Only the runbook's interrupted restore asks for the same key; that page and the repeated restore
@@ -12,7 +13,6 @@
   when they equal the backup's again.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (one key makes both restores).
 - **Test:** `testing/system/test_restore.py` and `crates/operator/client/tests/client/restore.rs`.
-- **Status:** gone with the [exact restore](../exact-restore.md)
 - **Fix:** a restore reads the new cluster's audit log (`restore/history.rs`), and one planner decides every removal
   (`restore/removal_plan.rs`). Each removal applies at most once. It is recognized by its request ID, or by the log sequence in the reason
   of a restore's enrolments, or of one closing decision where the cluster already had robots. Neither depends on the author, who must be an administrator, and 0.3.0 wrote the same IDs and enrolments. A robot loses its key if and only if the backup

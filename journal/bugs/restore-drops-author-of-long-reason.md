@@ -1,6 +1,6 @@
 # A restored revocation with a long reason loses its author
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** each restored revocation keeps its time, author and reason (`docs/runbook.md`).
 - **Symptom:** a responder revoked a robot with a reason of 1,020 bytes. After the restore, `robot explain` named the

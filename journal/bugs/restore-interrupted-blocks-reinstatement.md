@@ -1,6 +1,6 @@
 # After an interrupted restore, no robot could be reinstated
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** `robot reinstate --ids-from` refused the list as covered by unrelated revocations.
 - **Cause:** each run signed its revocations with the current time, which is part of a change's identity.

@@ -1,6 +1,6 @@
 # A restore accepted a lower approval threshold
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** after the runbook's restore, one administrator could change operators where two had been needed.
 - **Cause:** the command only warned.

@@ -1,5 +1,6 @@
 # A restore omitted retired sites
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** by reading: `site create` would open such a site without its zones, so that their numbers could change.
 - **Cause:** the restore and `init cluster --backup` skipped them.

@@ -1,6 +1,6 @@
 # A repeated restore lists a retirement that an operator has decided
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A reinstatement [ends the listing](label-hides-skipped-retirement.md) of a skipped retirement.
 - **Symptom:** A backup had retired a robot and reused its ID. The restore skipped that retirement, and an operator reinstated the robot.

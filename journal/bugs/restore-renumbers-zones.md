@@ -1,6 +1,6 @@
 # A restore changed zone numbers
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** in a new cluster that listed the zones in another order, an application's stored number meant another zone.
 - **Cause:** the restore translated zones by name.

@@ -1,6 +1,6 @@
 # A restore dropped retired robots' sites and labels
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Symptom:** the VDA 5050 bridge no longer paused a retired vehicle.
 - **Cause:** those values exist only in the audit log, and the restore wrote just a block and a retirement.

@@ -1,6 +1,6 @@
 # A restore leaves a retired key active under another ID
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by** a model that wrote none of the code.
 - **Promise:** keys that the backup had removed stay unusable after a restore (`docs/runbook.md`).
 - **Symptom:** the backup retired `amr-1` and replaced the key of `amr-2`. Before the restore, both old keys were enrolled in

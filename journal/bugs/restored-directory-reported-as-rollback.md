@@ -1,5 +1,7 @@
 # A start without the data directory made that directory count as rolled back
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Two lagging replicas started once with unmounted volumes while a third was down. With their intact directories back, both waited to rejoin, which needed the quorum that they were part of.

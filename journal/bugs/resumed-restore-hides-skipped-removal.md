@@ -1,6 +1,6 @@
 # The repetition of a failed restore does not report a skipped removal
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a restore exits with 3 if it skips the removal of a released ID (`docs/backups.md`), and an interrupted one can be run again.
 - **Symptom:** a longer backup revoked an ID that the new cluster had released and enrolled again. The first run warned of that, and then

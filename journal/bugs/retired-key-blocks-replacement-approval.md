@@ -11,4 +11,4 @@
   keys (R5), so no waiting robot can be displaced. An approval of the ID selects the other request.
 - **Cost:** none.
 - **Runs:** 3 of 3 with the trigger, 0 of 1 with `--control` (another ID), and 1 of 1 with release 0.3.0.
-- **Test:** `testing/regressions/submission/retired-key-blocks-replacement-approval.py`.
+- **Test:** `testing/system/test_join_tokens.py`.

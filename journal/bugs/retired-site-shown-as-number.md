@@ -1,5 +1,6 @@
 # A retired site appears as a number in roles, decisions and histories
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the audit log shows who decided what, and a retired site keeps its zones and its operators' roles
   (`docs/cli.md`).
@@ -13,4 +14,3 @@
 - **Cost:** two more reads for those descriptions.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the site is not retired).
 - **Test:** `testing/system/test_histories.py`.
-- Status: fixed

@@ -1,5 +1,6 @@
 # A retirement of revoked robots retired a reinstated one
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** A preview of retiring status `revoked` matched one robot. The robot was reinstated, and signing the preview
   then retired it for good.

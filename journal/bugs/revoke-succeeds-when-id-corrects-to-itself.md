@@ -1,5 +1,6 @@
 # `robot revoke` exits with 0 for a robot that stays active, if it enrols during the preview
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code, in a recorded history of concurrent operators.
 - **Promise:** exit code 0 means that five replicas signed that the change applied to every selected ID.
 - **Symptom:** the robot's enrolment commits between the command's first two reads. The command prints `note: new-0 selects new-0`, and exits
@@ -14,4 +15,4 @@
 - **Cost:** nothing measurable; one comparison for each corrected ID.
 - **Runs:** with a link that fails after the preview, 3 of 3 with the enrolment during the preview, and 0 of 2 with it before. With a responder
   of another site and no fault, 1 of 1 and 0 of 1.
-- **Test:** `testing/regressions/submission/revoke-succeeds-when-id-corrects-to-itself.py`.
+- **Test:** `testing/system/test_command_results.py`.

@@ -1,6 +1,8 @@
 # A robot with a revoked join token only said that it waits
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** `qlease-agent join` with a revoked token asked for `qlease robot approve`, which refuses.
 

@@ -1,6 +1,8 @@
 # A revoked robot reported `no_quorum` while one gateway had no uplink
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** Nine of ten samples gave the wrong reason.
 

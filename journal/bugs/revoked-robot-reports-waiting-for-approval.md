@@ -10,4 +10,4 @@
   `Waiting`. `format_status` replaces the reason `no_grant` with that state's text.
 - **Fix:** The text names both causes, and the commands that tell them apart. A gateway knows only the grants, so the robot cannot.
 - **Cost:** None. `join_state` is still `waiting`.
-- **Test:** `testing/regressions/clients/revoked-robot-reports-waiting-for-approval.py`.
+- **Test:** `testing/system/test_agent_join.py`.

@@ -1,5 +1,7 @@
 # A rollback went unnoticed if all peers had restarted
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code, in a comparison of the documents with the promises. The limit was documented.
 
 **Symptom.** After a power loss of all replicas, one could start from an old copy of its disk and vote again at a height where it had voted.

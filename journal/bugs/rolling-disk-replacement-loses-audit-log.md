@@ -1,5 +1,7 @@
 # Replacing disks one at a time destroyed the audit log
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** An operator emptied each data directory as soon as all seven replicas were ready. On slow links no replica had finished

@@ -1,5 +1,6 @@
 # An undecodable message ended the ROS 2 adapter
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** A neighbour message in Latin-1 ended the process, and Nav2's last limit was none. A `frame_id` in a command or
   a speed limit did the same.

@@ -1,5 +1,6 @@
 # An orderly restart of the ROS 2 adapter forgets a published input limit
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** `--state-file` keeps the limits of `--limit-input` across a restart.
 - **Symptom:** with each `fsync` taking 2 s, the adapter published an input limit of 0.5 m/s, and got SIGTERM 0.5 s later. After the restart
@@ -12,4 +13,3 @@
 - **Cost:** the exit can take as long as the disk. A kill during the write still forgets that limit.
 - **Runs:** 3 of 3 with the delay (one with SIGINT), 0 of 1 with `--control`, and 0 of 2 with the adapter of 0.3.0.
 - **Script:** `testing/system/test_ros2_limits.py`.
-- Status: fixed

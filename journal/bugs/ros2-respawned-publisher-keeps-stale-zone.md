@@ -1,5 +1,6 @@
 # A restarted zone publisher kept its predecessor's zone in force
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** A node that was killed and restarted without a position kept the robot at full speed in its old zone without
   end.

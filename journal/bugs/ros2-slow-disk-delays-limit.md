@@ -1,5 +1,6 @@
 # A slow disk delayed the ROS 2 adapter's speed limit
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** With each `fsync` taking 3 s, the robot kept full speed for 5 s beside a revoked neighbour.
 - **Cause:** The only control loop wrote the state file and the log itself.

@@ -1,5 +1,6 @@
 # A robot that a faulty ROS 2 input slowed was reported at full speed
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** The gateway counted it as `normal`.
 - **Cause:** The adapter applied the limit without calling the agent, which learns causes only from checks.

@@ -1,5 +1,6 @@
 # The ROS 2 adapter used a whole core without a command publisher
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** Its loop never slept until some node published drive commands.
 - **Cause:** A DDS wait set without a condition returns at once.

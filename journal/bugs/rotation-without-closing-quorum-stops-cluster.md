@@ -1,5 +1,7 @@
 # A key rotation without five attestation keys stopped the cluster for good
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Three replicas had lost their attestation keys. The runbook's remedy, `cluster rotate-keys`, committed, and no decision was acknowledged afterwards.

@@ -1,6 +1,8 @@
 # Two clusters that share an operator key erased each other's newest trust bundle
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** After a key rotation of the second cluster, the first cluster's stored bundle was gone, so its next command
 started from an old epoch and its replaced keys (R11).
@@ -14,5 +16,5 @@ process must not block a revocation; two writes in the same instant can leave th
 
 **Cost.** A new file name. A client of 0.3 does not read it, and follows the epochs again from its own file.
 
-**Tests.** `testing/regressions/submission/second-cluster-erases-newest-bundle.py`, and
+**Tests.** `testing/system/test_command_results.py`, and
 `r11_each_cluster_of_a_key_keeps_its_newest_bundle`.

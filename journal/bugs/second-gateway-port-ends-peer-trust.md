@@ -10,4 +10,4 @@
   Neither hash is then the gateway's own. It rejects every session datagram as `Forwarded` until `addressed_directly_until`, 15 s later.
 - **Fix:** The port is no longer hashed. This bug needs only an ordinary change, and the [one that it replaced](gateway-takes-over-session-behind-nat.md) needs a lying gateway.
 - **Cost:** That bug remains for gateways behind one IP address.
-- **Test:** `testing/regressions/gateway/second-gateway-port-ends-peer-trust.py`.
+- **Test:** `testing/system/test_gateway_changes.py`.

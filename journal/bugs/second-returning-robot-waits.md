@@ -10,4 +10,4 @@
   `fetch_requested_changes` in `crates/server/gateway/src/runtime/epoch_history.rs` sleeps for 10 s after each fetch, even a successful one.
 - **Fix:** A fetch that adds an earlier epoch is followed by a pause of three times its duration, up to 10 s.
 - **Cost:** Requests for ever earlier epochs can use a quarter of a fast uplink, until the history is complete.
-- **Test:** `testing/regressions/gateway/second-returning-robot-waits.py`.
+- **Test:** `testing/system/test_gateway_epochs.py`.

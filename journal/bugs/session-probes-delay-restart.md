@@ -1,6 +1,6 @@
 # Session probes slow robots after their only gateway restarts
 
-- **Status:** fixed up to a round trip of 40 ms, and open above it
+- **Status:** partly fixed up to a round trip of 40 ms, and open above it
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Every admitted robot stays trusted by its neighbours (B9).
 - **Symptom:** Eight agents reached one gateway through a proxy with a round trip of 40 ms. Ten of 13 restarts slowed a robot, for up to 0.24 s.

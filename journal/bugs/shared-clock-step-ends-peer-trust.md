@@ -1,5 +1,6 @@
 # A backward step of all clocks ended trust between robots for good
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** After a step of 1 s and new quorum time, no key proof was accepted.
 - **Cause:** A measurement lowered the upper bound on true time, but nothing lowered the lower one, which dates key proofs.

@@ -1,6 +1,8 @@
 # Robots counted as silent when one name served two gateways
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** Half of the running robots were silent in the console and in one gateway's metrics.
 

@@ -11,4 +11,4 @@
   A replica answers `GetUpdates` for its current version with a snapshot, which the gateway discards. This follows from the code and the control, and was not traced.
 - **Fix:** The gateway remembers the last 512 predecessors of its header, and does not queue them as certified.
 - **Cost:** 16 KiB for each gateway.
-- **Test:** `testing/regressions/gateway/short-outage-starts-snapshot-loop.py`.
+- **Test:** `testing/system/test_gateway_feeds.py`.

@@ -1,6 +1,6 @@
 # A sibling cluster's backup leaves a robot in a removed zone
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** A restore [revokes](../../docs/backups.md#apply-a-longer-backup) a robot that was enrolled before the first restore, with a
   zone that the backup does not grant.

@@ -1,6 +1,8 @@
 # `QleaseRobotsSilent` missed a partial outage, and ended during a long one (K17)
 
-Status: fixed. Found by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a model that wrote none of the code.
 
 **Symptom.** No alert fired when under half of a site lost its radio. After a larger outage the alert resolved in about 17 minutes, with
 the robots still silent.

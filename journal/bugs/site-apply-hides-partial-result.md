@@ -1,5 +1,6 @@
 # `site apply` reports only a rejection after it has reopened a retired site
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** exit code 3 means that a change was refused, or applied to all but the named parts (`docs/cli.md`).
 - **Symptom:** the deployment file still listed a retired site. `site apply --yes` exited with 3 and printed only that a
@@ -12,5 +13,4 @@
   outdated file.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (the gateway has a new key).
-- **Test:** `testing/regressions/submission/site-apply-hides-partial-result.py`.
-- Status: fixed
+- **Test:** `testing/system/test_command_results.py`.

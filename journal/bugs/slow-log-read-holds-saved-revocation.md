@@ -14,4 +14,4 @@
   which restarts while a page arrives.
 - **Cost:** one more small read for each attempt. The resend still reads the whole import before it sends the revocation.
 - **Runs:** 3 of 3 with the trigger, and 0 of 1 with `--control` (no rate limit).
-- **Test:** `testing/regressions/submission/slow-log-read-holds-saved-revocation.py`
+- **Test:** `testing/system/test_saved_decisions.py`

@@ -11,4 +11,4 @@
   link can report an unknown outcome later.
 - **Runs:** at 400 kbit/s in both directions, 2 of 13 before the fix and 0 of 10 after it (59 to 82 s). At 250 kbit/s, 2 of 2 and 0 of 3
   (about 100 s). With the test's 200 kbit/s towards the replicas, 6 of 6 and 0 of 14.
-- **Test:** `testing/regressions/transport/slow-upload-times-out-revocation.py`
+- **Test:** `testing/system/test_slow_links.py`

@@ -1,5 +1,6 @@
 # A starting gateway downloaded ten times what it needed
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** Behind 0.5 Mbit/s, a gateway with 4,000 grants served leases after about 50 s and 3,100 kB.
 - **Cause:** It asked another replica for the snapshot every 0.2 to 2 s, even while earlier ones were arriving. It also kept only a flag for
@@ -9,4 +10,4 @@
   It is now ready after 18 s and 900 kB, which includes the wait of `/readyz` for sessions.
 - **Cost:** Faulty replicas that trickle a snapshot delay a gateway's start by up to 15 s more. A silent first source delays it by 1 s
   instead of 0.2 s, and a second one by 2 s instead of 0.4 s. A gateway that is serving waits no longer for faulty replicas than before.
-- **Test:** `testing/regressions/transport/snapshot-requests-multiply-on-thin-uplink.py`, and the tests of the gateway's `subscriber/site_sync.rs`.
+- **Test:** `testing/system/test_slow_links.py`, and the tests of the gateway's `subscriber/site_sync.rs`.

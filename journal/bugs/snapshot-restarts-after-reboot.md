@@ -1,5 +1,7 @@
 # A state download started again after a reboot
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** A replica that was down for 65 s at 70% of its download fetched the whole state again.

@@ -1,5 +1,7 @@
 # A stale manifest left a gap in an audit log that counted as complete
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** A replica fetched the audit log from one lagging and two rolled-back peers. It reported a complete log, but a backup from its

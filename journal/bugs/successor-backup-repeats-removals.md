@@ -1,6 +1,6 @@
 # A backup of a sibling cluster undoes a reinstatement and an admission
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Two clusters were recovered from one backup. One reinstated a robot, admitted another to a zone, and restored a backup of its sibling, which had no new removal. Both robots were revoked.
 - **Cause:** The sibling's copy of a removal has another digest, so it counted as new. And the first restore of each source compared the whole grant of every robot.

@@ -1,6 +1,6 @@
 # A successor's revocation hides a skipped retirement
 
-- **Status:** gone with the [exact restore](../exact-restore.md)
+- **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** A longer backup retired a robot that had a new key in the recovered cluster, gave its ID to a successor and revoked that. The restore only revoked the robot, but exited with 0 instead of 3.
 - **Cause:** The revocation's resolved conflict took precedence over the unresolved one.

@@ -1,6 +1,8 @@
 # Two replica tests failed under load
 
-Status: fixed. Found by a full CI run; the cause was read by a model that wrote none of the code.
+- **Status:** fixed
+
+Found by a full CI run; the cause was read by a model that wrote none of the code.
 
 **Symptom.** `replica_at_a_new_address_rejoins_before_its_peers_restart` sometimes got "connection refused".
 

@@ -8,4 +8,4 @@
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (`--token-file`).
 - **Fix:** The warning has the option.
 - **Cost:** None.
-- **Test:** `testing/regressions/submission/token-warning-suggests-invalid-command.py`.
+- **Test:** `testing/system/test_join_tokens.py`.

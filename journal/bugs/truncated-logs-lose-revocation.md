@@ -1,5 +1,7 @@
 # Truncated logs were taken for torn writes, and the log forked
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** Five replicas acknowledged a revocation. Three of them then lost the end of their commit log and most of their vote log. They formed

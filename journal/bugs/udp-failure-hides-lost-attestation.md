@@ -9,4 +9,4 @@
   `crates/protocol/core/src/attestation.rs` accepts an index up to the verified one without a check. The repair starts only when the new chain's index passes the old one's.
 - **Fix:** The gateway compares a chain value from TCP with its verified one, and subscribes again if they contradict each other.
 - **Cost:** Up to one chain of hashes for each late value.
-- **Test:** `testing/regressions/gateway/udp-failure-hides-lost-attestation.py`.
+- **Test:** `testing/system/test_gateway_feeds.py`.

@@ -1,6 +1,6 @@
 # After an outage of a thin uplink, gateways download several snapshots at once
 
-- **Status:** fixed, except after [long outages](long-outage-multiplies-snapshots.md)
+- **Status:** partly fixed, except after [long outages](long-outage-multiplies-snapshots.md)
 - **Found by:** a model that wrote none of the code.
 - **Promise:** "A site's uplink needs 0.5 Mbit/s inbound at 20 decisions a minute" (`docs/deployment.md`).
 - **Symptom:** two gateways share 0.5 Mbit/s, which fails for 9 s. If one decision changes the site meanwhile, robots lack leases for 34 to 37 s
@@ -14,5 +14,5 @@
 - **Fix:** a gateway that has a version sends `GetUpdates` in place of `GetSnapshot`. The replica answers with the missed updates if it still has them, and otherwise
   with a snapshot. The choice of sources and the timeouts are unchanged. Leases now return after 4.7 to 4.9 s in the first case.
 - **Cost:** one request and one message in `qlease-feed/2`, and up to about 500 kB of a replica's memory for a site. Replicas of 0.3.0 are still asked for snapshots.
-- **Test:** `testing/regressions/gateway/uplink-outage-multiplies-snapshots.py`, and `missed_updates_end_the_outage_of_a_thin_uplink_within_a_renewal`
+- **Test:** `testing/system/test_gateway_feeds.py`, and `missed_updates_end_the_outage_of_a_thin_uplink_within_a_renewal`
   in `testing/dst/tests/simulation/replica/feed_recovery.rs`.

@@ -1,5 +1,6 @@
 # A label that differed only in letter case hid a retirement
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** The retired vehicle `A17` was not paused while `a17` was active.
 - **Cause:** The label filter of `robot list` ignores case, and the bridge took its result for a new enrolment.

@@ -1,6 +1,6 @@
 # The VDA 5050 bridge kept running without its network thread
 
-- **Status:** Fixed.
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** A mock broker refused the bridge's client ID and then went down. The bridge never connected again, so it could pause no
   vehicle, but it stayed alive.

@@ -1,5 +1,6 @@
 # The VDA 5050 bridge pauses an active vehicle after `robot move`
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** the bridge pauses revoked and retired robots. Where sites share a broker, `robot move` is the way to transfer a vehicle.
 - **Symptom:** a vehicle was once retired and enrolled again in the same site under a new ID, as after a change of its controller. After

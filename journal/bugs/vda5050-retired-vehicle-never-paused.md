@@ -1,5 +1,6 @@
 # Another site's labels kept a retired vehicle from being paused
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** The bridge sent no `startPause`, and logged nothing, if a robot of any site had the vehicle's two labels. By
   reading, a released ID was not paused either.

@@ -1,5 +1,6 @@
 # A retired vehicle was paused 74 s late after another site's bulk retirement
 
+- **Status:** fixed
 - **Found by:** A model that wrote none of the code.
 - **Symptom:** The pause came after 74 s instead of 1 s. By reading, one failing command also discarded every result of a
   poll.

@@ -1,5 +1,7 @@
 # A flipped bit in the vote log's salt made a replica vote twice
 
+- **Status:** fixed
+
 **Found by** a model that wrote none of the code.
 
 **Symptom.** After one bit of `votes.log` changed during an undecided height, the replica restarted and signed a second, different prevote.

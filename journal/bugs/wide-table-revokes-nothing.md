@@ -1,5 +1,6 @@
 # A table with over 256 columns revokes no robot
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Promise:** a table with a column `id` selects its robots, and other columns select nothing (`docs/cli.md`).
 - **Symptom:** a CSV file with `id,site` and 255 or more empty columns, which a spreadsheet can write for formatted rows,
@@ -11,4 +12,3 @@
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (256 columns).
 - **Script:** `crates/operator/client/tests/client/id_lists.rs`.
-- Status: fixed

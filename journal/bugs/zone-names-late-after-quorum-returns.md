@@ -12,4 +12,4 @@
 - **Fix:** after `Unavailable`, the gateway keeps the connection. While it has no table, it asks again every 500 ms, without waiting for a robot's
   next request. A cause of over 512 bytes still counts as a failure, so a Byzantine replica cannot fill the uplink. The agent's backoff remains.
 - **Cost:** two small requests a second from such a gateway to each recovering replica.
-- **Test:** `testing/regressions/gateway/zone-names-late-after-quorum-returns.py`
+- **Test:** `testing/system/test_gateway_feeds.py`

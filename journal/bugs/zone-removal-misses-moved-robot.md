@@ -1,5 +1,6 @@
 # `remove-zones` succeeded for a robot that had moved
 
+- **Status:** fixed
 - **Found by** a model that wrote none of the code.
 - **Symptom:** by reading: if a move committed between the preview and the removal, the command exited with 0, although the robot
   had a zone of that name in its new site.
