@@ -11,8 +11,9 @@ HEADER_PATTERN = re.compile(rf"# (.+)\n\n- \*\*Status:\*\* ({'|'.join(STATUSES)}
 INTRODUCTION = """\
 # Bugs
 
-`journal/index_bugs.py` writes this page. Each file starts with its title and the item `- **Status:**`, whose first words
-are one of the headings below. A bug is obsolete once the mechanism or the release that had it is gone.
+`journal/index_bugs.py` writes this page. Each file starts with its title and the item
+`- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
+mechanism or the release that had it is gone.
 """
 
 

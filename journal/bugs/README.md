@@ -1,7 +1,8 @@
 # Bugs
 
-`journal/index_bugs.py` writes this page. Each file starts with its title and the item `- **Status:**`, whose first words
-are one of the headings below. A bug is obsolete once the mechanism or the release that had it is gone.
+`journal/index_bugs.py` writes this page. Each file starts with its title and the item
+`- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
+mechanism or the release that had it is gone.
 
 ## Open (21)
 
