@@ -4,8 +4,8 @@
 //! userinfo endpoint. A session has at most one check in progress, always with its newest cookie, so
 //! no refresh token is used twice. A request waits for a check that starts after its arrival, unless
 //! the provider has just failed or limited its rate. While it does, a session continues only if the
-//! provider's last answer about that person was no refusal, so an outage blocks no revocation and
-//! readmits nobody.
+//! provider's last answers about it and about its person were no refusals, so an outage blocks no
+//! revocation and readmits nobody.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
@@ -54,6 +54,17 @@ pub(crate) struct SessionTable {
 struct TableState {
     sessions: HashMap<Digest, watch::Sender<Session>>,
     refused_people: HashSet<Person>,
+    has_provider_accepted: bool,
+}
+
+/// What the provider says about one session. It can end one and keep the person's others.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Verdict {
+    Accepted,
+    /// It lasts until the provider accepts the session.
+    Refused,
+    /// The last check did not reach the provider, or the provider failed.
+    Unknown,
 }
 
 struct Session {
@@ -65,7 +76,7 @@ struct Session {
     person: Option<Person>,
     /// When oauth2-proxy last answered.
     answered_at: Instant,
-    has_provider_accepted: bool,
+    verdict: Verdict,
     started_check_count: u64,
     finished_check_count: u64,
     failure_count: u32,
@@ -97,17 +108,23 @@ impl SessionTable {
             CHECK_TIMEOUT
         };
         timeout(wait_max, self.wait_for_check(&sender)).await.ok();
-        let (person, new_cookies) = {
+        let (person, verdict, new_cookies) = {
             let session = sender.borrow();
             let values = session.set_cookie_values.values();
             let new_cookies = values.filter(|_| session.cookies != presented).cloned();
-            (session.get_person().cloned(), new_cookies.collect())
+            (
+                session.get_person().cloned(),
+                session.verdict,
+                new_cookies.collect(),
+            )
         };
         let refused_people = &self.lock_state().refused_people;
-        (
-            person.filter(|person| !refused_people.contains(person)),
-            new_cookies,
-        )
+        let person = person.filter(|person| match verdict {
+            Verdict::Accepted => true,
+            Verdict::Refused => false,
+            Verdict::Unknown => !refused_people.contains(person),
+        });
+        (person, new_cookies)
     }
 
     fn lock_state(&self) -> std::sync::MutexGuard<'_, TableState> {
@@ -127,7 +144,7 @@ impl SessionTable {
                 keys: vec![key],
                 person: None,
                 answered_at: Instant::now(),
-                has_provider_accepted: false,
+                verdict: Verdict::Unknown,
                 started_check_count: 0,
                 finished_check_count: 0,
                 failure_count: 0,
@@ -164,6 +181,9 @@ impl SessionTable {
         let mut state = self.lock_state();
         sender.send_modify(|session| {
             session.finished_check_count += 1;
+            if session.verdict == Verdict::Accepted {
+                session.verdict = Verdict::Unknown;
+            }
             match result.unwrap_or_else(|error| Err(error.into())) {
                 Ok((status, headers)) => session.apply_answer(status, &headers, &mut state),
                 Err(error) => {
@@ -216,12 +236,14 @@ impl Session {
         };
         // Some providers refuse with 400 or 403. One that always does is only configured wrongly.
         let is_refusal = status == StatusCode::UNAUTHORIZED
-            || self.has_provider_accepted
+            || state.has_provider_accepted
                 && matches!(status, StatusCode::BAD_REQUEST | StatusCode::FORBIDDEN);
         if status.is_success() {
-            (self.has_provider_accepted, self.failure_count) = (true, 0);
+            (self.verdict, self.failure_count) = (Verdict::Accepted, 0);
+            state.has_provider_accepted = true;
             state.refused_people.remove(person);
         } else if is_refusal {
+            self.verdict = Verdict::Refused;
             state.refused_people.insert(person.clone());
         } else {
             self.failure_count = RETRY_STEP_COUNT_MAX.min(self.failure_count + 1);

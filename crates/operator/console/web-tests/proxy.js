@@ -50,6 +50,7 @@ export async function startProxy({ directory, publicUrl, tokenFile, account }) {
   provider.service.on("beforeTokenSigning", ({ payload }) =>
     Object.assign(payload, {
       aud: "qlease-console",
+      jti: randomBytes(16).toString("hex"),
       email: account.email,
       email_verified: true,
       groups: ["shift-leads"],
@@ -78,7 +79,8 @@ export async function startProxy({ directory, publicUrl, tokenFile, account }) {
   provider.service.on("beforeUserinfo", (response, request) => {
     account.userinfoHeaders = request.headers;
     account.userinfoCount++;
-    const isValid = !account.isDisabled && accessTokens.has(request.headers.authorization);
+    const token = request.headers.authorization;
+    const isValid = !account.isDisabled && token !== account.revokedToken && accessTokens.has(token);
     response.statusCode = account.userinfoStatus ?? (isValid ? 200 : 401);
   });
   // Like Keycloak, the provider refuses a scope that it does not know.

@@ -11,6 +11,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { stopProcess } from "./cluster.js";
 import {
+  browser,
   clickButton,
   clickLink,
   cluster,
@@ -256,6 +257,35 @@ test("a provider that limits its rate is spared, and readmits no disabled accoun
     await waitForProviderCheck();
     assert.equal(await getStatus("/api/v1/decisions"), 401);
   }
+});
+
+/** Signs in on another device without a request to the console. Returns a function that gets a page's status. */
+async function startSession(context) {
+  const device = await browser.newContext({ ignoreHTTPSErrors: true });
+  context.after(() => device.close());
+  const getPage = (url) => device.request.get(url, { maxRedirects: 0 });
+  for (let url = `${publicUrl}/oauth2/start`; url !== "/";) url = (await getPage(url)).headers().location;
+  return async () => (await getPage(`${publicUrl}/`)).status();
+}
+
+test("a session that the provider has ended is independent of the person's other session", async (context) => {
+  context.after(resetAccount);
+  const [getEndedStatus, getValidStatus] = [await startSession(context), await startSession(context)];
+  assert.equal(await getEndedStatus(), 200);
+  account.revokedToken = account.userinfoHeaders.authorization;
+  for (let index = 0; index < 50; index++)
+    assert.deepEqual(await Promise.all([getEndedStatus(), getValidStatus()]), [302, 200]);
+  assert.equal(await getValidStatus(), 200);
+  account.userinfoStatus = 429;
+  assert.equal(await getEndedStatus(), 302);
+});
+
+test("status 403 refuses a session that is new to the console", async (context) => {
+  context.after(resetAccount);
+  account.email = "eva@example.com";
+  const getSessionStatus = await startSession(context);
+  account.userinfoStatus = 403;
+  assert.equal(await getSessionStatus(), 302);
 });
 
 test("a failing provider blocks no revocation", async (context) => {
