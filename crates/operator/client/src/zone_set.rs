@@ -71,6 +71,10 @@ pub fn parse_zone_set(text: &str, site: &SiteSummary) -> Result<ParsedFloor, Zon
     let convert_error = |error: serde_json::Error| ZoneSetError::Syntax(error.to_string());
     // The second pass reports an error with its line.
     let document: Value = serde_json::from_str(text).map_err(convert_error)?;
+    if !document.is_object() {
+        let message = "expected one JSON object; save each zoneSet in its own file";
+        return Err(ZoneSetError::Syntax(message.into()));
+    }
     let zone_set = match document.get("zoneSet") {
         Some(_) => serde_json::from_str(text).map(|message: Message| message.zone_set),
         None => serde_json::from_str(text),

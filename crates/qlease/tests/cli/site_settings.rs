@@ -54,7 +54,12 @@ fn policy_and_map_reach_leases_and_bad_input_changes_nothing() {
     let line = upper.to_string().replace("2.4", "0");
     cluster.write_file("line.json", &line);
     cluster.write_file("order.json", r#"{"orderId": "1"}"#);
+    cluster.write_file("array.json", &json!([upper]).to_string());
+    let latin_file = cluster.directory.path().join("latin.json");
+    std::fs::write(latin_file, b"{\"mapId\": \"S\xfcd\"}").unwrap();
     for (arguments, exit_code, text) in [
+        ("set-map north array.json", 1, "expected one JSON object"),
+        ("set-map north latin.json", 1, "save it as UTF-8"),
         ("set-map north upper.json", 3, "slow-corner"),
         ("set-map north line.json", 1, "encloses no area"),
         ("set-map north order.json", 1, "missing field `mapId`"),

@@ -151,7 +151,9 @@ fn merge_floors(
     let mut source_files = BTreeMap::new();
     for path in &arguments.files {
         let describe_file = || format!("cannot use {}", path.display());
-        let text = decode_text(&read_file(path, ZONE_SET_SIZE_MAX)?).with_context(describe_file)?;
+        let text = (decode_text(&read_file(path, ZONE_SET_SIZE_MAX)?).ok())
+            .context("file is neither UTF-8 nor UTF-16 with a byte order mark; save it as UTF-8")
+            .with_context(describe_file)?;
         let parsed = parse_zone_set(&text, site).with_context(describe_file)?;
         if !parsed.unknown_zones.is_empty() && !arguments.skip_unknown_zones {
             return Err(CommandError::Rejected(format!(
