@@ -27,7 +27,7 @@ With 100,000 robots, on three cores of a busy machine and in one run, a backup t
 - **Backups omit signatures,** so inherited entries store their hash instead. A faulty replica could strip an entry of the current cluster in the
   same way without changing the log hash, so clients and the audit repair accept that form only for another cluster's decisions.
 - **Heights continue,** because the proof of an offline backup finds its last block's entries by height. Epochs start at 0, because agents and gateways
-  assume that. As a result `decision status` of an inherited decision from a later epoch shows it as committed, not as acknowledged.
+  assume that. So an inherited decision of a later epoch has no receipt, and `decision status` counts every inherited one as acknowledged.
 - **The restore's entries have no block time.** No replica has checked the creator's clock, and the log's time never decreases.
 - **Old decisions** name the old cluster, so none applies again. Those in the backup keep their results.
 - **Join tokens** are revoked: one may have been revoked or used up after the backup, and its file names the old cluster.

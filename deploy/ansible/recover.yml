@@ -138,7 +138,8 @@
           {{ qlease_selection.tolerated_fault_count }} of them were faulty, truncated or rolled back.
           {% else %}Later decisions may be missing; the backup ends at {{ qlease_selection.ends_at or 'an unknown time' }}.{% endif %}
           {% if qlease_selection.keeps_active_robots %}Its active robots are active.
-          {% else %}Its active robots are revoked until confirmed. Check the operators, review {{ qlease_unconfirmed_file }},
+          {% else %}Its active robots are revoked until confirmed. Review {{ qlease_unconfirmed_file }},
           and pass it to `qlease robot reinstate --ids-from`.{% endif %}
+          Check the operators and gateway keys, because any that was removed after the backup is valid again.
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}
       run_once: true

@@ -15,20 +15,32 @@ mod restore;
 mod state_export;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::PathBuf;
 
 use qlease_consensus::MessageError;
 use qlease_core::codec::DecodeError;
-use qlease_core::{Epoch, VerifyError};
-use qlease_registry::{AuditError, GenesisError, LogHead, ReceiptError};
+use qlease_core::{ClusterId, Epoch, VerifyError};
+use qlease_registry::{AuditError, GenesisError, Lineage, LogHead, ReceiptError};
 
 pub use self::comparison::BackupDifference;
 pub use self::offline::{DirectoryReport, OfflineBackup, SurvivingLog, create_offline_backup};
 pub use self::replay::{ArchiveSummary, EntryVisitor, VerifiedArchive, verify_archive};
 pub use self::restore::{RestoreFile, RestoreHeader, RestoredState, restore_archive};
 use crate::ClientError;
+
+/// The last sequence of each cluster in a log.
+type LogEnds = BTreeMap<ClusterId, u64>;
+
+/// Lists the ends of the log of `cluster_id`, which has `lineage` and ends at `last_sequence`.
+fn list_log_ends(lineage: &Lineage, cluster_id: ClusterId, last_sequence: u64) -> LogEnds {
+    (lineage.restores.iter())
+        .map(|restore| (restore.source_cluster_id, restore.source_head.sequence))
+        .chain([(cluster_id, last_sequence)])
+        .collect()
+}
 
 /// What to write.
 #[derive(Clone, Debug, Default)]
@@ -124,6 +136,14 @@ pub enum ArchiveError {
     PreviousPart { path: PathBuf, cause: Box<Self> },
     #[error("output file exists, and an incremental backup replaces no file")]
     OutputExists,
+    #[error(
+        "output file has decisions that the new one would lack, and is not overwritten; name another file"
+    )]
+    OutputHasOtherDecisions,
+    #[error(
+        "backup has the state after decision {0} without its log, so its later decisions cannot be listed; restore from it instead"
+    )]
+    DifferenceWithoutLog(u64),
     #[error(
         "archive does not contain the trust bundle of epoch {0}; it is from another cluster, or \
          older than that bundle"

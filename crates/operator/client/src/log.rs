@@ -43,7 +43,7 @@ pub enum DecisionState {
     NotCommitted,
     /// It is in the log, but no quorum of receipts arrived.
     Committed,
-    /// A quorum of receipts arrived (R3).
+    /// A quorum of receipts arrived (R3), or it is part of the backup from which every replica started.
     Acknowledged,
 }
 
@@ -63,8 +63,8 @@ impl Client {
                 removes_trust: None,
             });
         };
-        let (acknowledgement, sites, entry) = tokio::join!(
-            self.get_acknowledgement(digest),
+        let (is_acknowledged, sites, entry) = tokio::join!(
+            self.is_acknowledged(digest, record.sequence),
             self.get_full_site_directory(),
             self.read_log_entry(record.sequence)
         );
@@ -76,8 +76,10 @@ impl Client {
             .await?;
         Ok(DecisionStatus {
             digest,
-            state: acknowledgement
-                .map_or(DecisionState::Committed, |_| DecisionState::Acknowledged),
+            state: match is_acknowledged {
+                true => DecisionState::Acknowledged,
+                false => DecisionState::Committed,
+            },
             removes_trust: (entry.as_ref().ok())
                 .map(|entry| entry.signed.decision.command.removes_trust()),
             results: record.outcomes.iter().map(EntryResult::from).collect(),
@@ -86,6 +88,16 @@ impl Client {
                 .ok(),
             undone,
         })
+    }
+
+    /// A receipt names its decision's epoch, so a restored cluster cannot sign one for every inherited
+    /// decision. It needs none, because those are on the disks of all replicas from the start.
+    async fn is_acknowledged(&self, digest: DecisionDigest, sequence: u64) -> bool {
+        let is_inherited = self.get_lineage().await.is_ok_and(|lineage| {
+            (lineage.restores.last())
+                .is_some_and(|restore| sequence <= restore.source_head.sequence)
+        });
+        is_inherited || self.get_acknowledgement(digest).await.is_ok()
     }
 
     /// Describes the entries of the decision with `digest` that were applied and are no longer in force.

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, RobotId, TrustBundle};
-use qlease_registry::{LogEntry, RobotAction};
+use qlease_registry::{LogEntry, RobotAction, RobotStatus};
 
 use super::replay::replay_archive;
-use super::{ArchiveError, PartError, PartSource};
+use super::{ArchiveError, PartError, PartSource, list_log_ends};
 use crate::{Client, DecisionSummary, SiteDirectory};
 
 /// The decisions of a backup after the last one that the cluster has too.
@@ -20,8 +20,11 @@ pub struct BackupDifference {
     pub common_sequence: u64,
     /// The later decisions, oldest first.
     pub decisions: Vec<DecisionSummary>,
-    /// The robots from which they removed trust, except by a revocation that they also lifted.
+    /// The cluster's robots from which they removed trust, except by a revocation that they also
+    /// lifted. It omits retired ones.
     pub removed_robot_ids: BTreeSet<RobotId>,
+    /// The other IDs from which they removed trust, unless they are another spelling of a robot's ID.
+    pub unknown_robot_ids: BTreeSet<RobotId>,
     /// The cluster's operators that they removed.
     pub removed_operators: Vec<String>,
     /// The cluster's gateway keys that they withdrew.
@@ -51,10 +54,7 @@ impl Client {
             self.get_gateway_keys()
         )
         .map_err(|error| create_error(error.into()))?;
-        let own_end = (configuration.trust_bundle.cluster, u64::MAX);
-        let ends = (lineage.restores.iter())
-            .map(|restore| (restore.source_cluster_id, restore.source_head.sequence));
-        let ends = BTreeMap::from_iter(ends.chain([own_end]));
+        let ends = list_log_ends(&lineage, configuration.trust_bundle.cluster, u64::MAX);
         let (mut entries, mut removals) = (Vec::new(), Removals::default());
         let mut add_entry = |entry: &LogEntry| {
             if ends.get(&entry.signed.decision.cluster_id) < Some(&entry.record.sequence) {
@@ -67,29 +67,36 @@ impl Client {
             .into_archive()
             .map_err(create_error)?
             .registry;
-        let backup_ends = (backup.get_lineage().restores.iter())
-            .map(|restore| (restore.source_cluster_id, restore.source_head.sequence))
-            .chain([(
-                backup.get_trust_bundle().cluster,
-                backup.log_head().sequence,
-            )]);
-        let common_sequence = backup_ends
+        let backup_ends = list_log_ends(
+            backup.get_lineage(),
+            backup.get_trust_bundle().cluster,
+            backup.log_head().sequence,
+        );
+        let common_sequence = (backup_ends.into_iter())
             .filter_map(|(cluster_id, sequence)| Some(sequence.min(*ends.get(&cluster_id)?)))
             .max()
             .ok_or(create_error(ArchiveError::UnrelatedBackup))?;
         if common_sequence < backup.get_start_sequence() {
-            return Err(create_error(ArchiveError::MissingPart {
-                first_sequence: common_sequence + 1,
-                last_sequence: backup.get_start_sequence(),
-            }));
+            let error = ArchiveError::DifferenceWithoutLog(backup.get_start_sequence());
+            return Err(create_error(error));
         }
         let sites = SiteDirectory::from_iter(backup.iter_sites().map(|site| site.create_summary()));
         let removed_keys = &backup.get_configuration().removed_operator_keys;
         let withdrawn_keys = backup.gateway_keys().get_withdrawn_keys();
+        let records = self.read_revocable_ids(removals.robots.into_keys().collect());
+        let (mut removed_robot_ids, mut unknown_robot_ids) = (BTreeSet::new(), BTreeSet::new());
+        for (robot_id, record) in records.await.map_err(|error| create_error(error.into()))? {
+            match (record.status, record.enrolment) {
+                (RobotStatus::Retired, _) => {}
+                (RobotStatus::Unenrolled, _) | (_, None) => _ = unknown_robot_ids.insert(robot_id),
+                _ => _ = removed_robot_ids.insert(robot_id),
+            }
+        }
         Ok(BackupDifference {
             common_sequence,
             decisions: Vec::from_iter(entries.iter().map(|entry| sites.describe_log_entry(entry))),
-            removed_robot_ids: removals.robots.into_keys().collect(),
+            removed_robot_ids,
+            unknown_robot_ids,
             removed_operators: (configuration.operators.into_iter())
                 .filter(|(fingerprint, _)| removed_keys.contains(fingerprint))
                 .map(|(_, operator)| operator.name)

@@ -7,7 +7,7 @@ use super::format::{Checkpoint, Start};
 use super::reader::PartReader;
 use super::replay::{Replay, VerifiedArchive};
 use super::writer::PartWriter;
-use super::{ArchiveError, ExportOptions, ExportedPart};
+use super::{ArchiveError, ExportOptions, ExportedPart, list_log_ends};
 use crate::log::LogReader;
 use crate::read::read_result;
 use crate::transport::fetch_epoch_changes;
@@ -47,6 +47,7 @@ impl Client {
         let epoch_changes = self
             .fetch_epoch_chain(start.get_bundle(), |bundle| receipts.verify(bundle).is_ok())
             .await?;
+        self.check_output_file(options, &start, head).await?;
         let checkpoint = Checkpoint::Receipts(receipts);
         let origin = origin.as_ref();
         let mut writer =
@@ -80,6 +81,7 @@ impl Client {
             .fetch_epoch_chain(&bundle, |bundle| bundle.epoch >= certificate.epoch)
             .await?;
         let (start, checkpoint) = (Start::new(&origin, &bundle), Checkpoint::State(certificate));
+        self.check_output_file(options, &start, head).await?;
         let writer = PartWriter::create(
             options,
             start,
@@ -93,6 +95,16 @@ impl Client {
             head,
             archive: writer.finish_part(export_time, verify_part)?,
         })
+    }
+
+    async fn check_output_file(
+        &self,
+        options: &ExportOptions,
+        start: &Start,
+        end: LogHead,
+    ) -> Result<(), ArchiveError> {
+        let (lineage, cluster_id) = (self.get_lineage().await?, self.get_trust_bundle().cluster);
+        options.check_replacement(start, &list_log_ends(&lineage, cluster_id, end.sequence))
     }
 
     /// A restored cluster has the decisions of its source too, but its signatures cannot continue them.

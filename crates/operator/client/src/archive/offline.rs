@@ -16,7 +16,7 @@ use super::final_block::{FinalBlock, list_decisions, verify_certificate};
 use super::format::{Checkpoint, Start};
 use super::replay::{Replay, check_checkpoint_epoch};
 use super::writer::PartWriter;
-use super::{ArchiveError, ExportOptions, ExportedPart};
+use super::{ArchiveError, ExportOptions, ExportedPart, list_log_ends};
 
 /// The unverified content of a data directory.
 #[allow(missing_debug_implementations, reason = "it holds a closure")]
@@ -293,6 +293,11 @@ impl Candidate {
                 Checkpoint::Block(block),
             ),
         };
+        let (lineage, cluster_id) = (archive.registry.get_lineage(), log.first_bundle.cluster);
+        options.check_replacement(
+            &start,
+            &list_log_ends(lineage, cluster_id, log.head.sequence),
+        )?;
         let mut writer =
             PartWriter::create(options, start, origin, epoch_changes, log.head, checkpoint)?;
         for sequence in previous_head.sequence + 1..=log.head.sequence {

@@ -12,7 +12,7 @@ use super::format::{
     BodyCheck, Checkpoint, CompactEntry, Header, MAGIC, Start, TIME_TRAILER_TAG, write_frame,
 };
 use super::reader::PartReader;
-use super::{ArchiveError, ExportOptions};
+use super::{ArchiveError, ExportOptions, LogEnds};
 
 pub(super) struct PartWriter {
     frames: BufWriter<DeflateEncoder<CrcWriter<OutputFile>>>,
@@ -33,6 +33,29 @@ impl ExportOptions {
             cause: cause.into(),
         })?;
         Ok(Some(Start::After(part.header.end, part.newest_bundle)))
+    }
+
+    /// Fails if the output file belongs to a cluster of `ends`, and has a decision that a part from
+    /// `start` to there lacks. It can be the only copy of a damaged entry, or of a lost revocation.
+    pub(super) fn check_replacement(
+        &self,
+        start: &Start,
+        ends: &LogEnds,
+    ) -> Result<(), ArchiveError> {
+        // Opening a FIFO would block. `OutputFile` refuses what is no archive.
+        let is_file = self.output_file.is_file();
+        let Some(Ok(part)) = is_file.then(|| PartReader::open(&self.output_file)) else {
+            return Ok(());
+        };
+        let Some(&end_sequence) = ends.get(&part.header.start.get_bundle().cluster) else {
+            return Ok(());
+        };
+        let (old_start, old_end) = (part.header.start.compute_head(), part.header.end);
+        let loses_start = old_start.sequence < old_end.sequence.min(start.compute_head().sequence);
+        match loses_start || old_end.sequence > end_sequence {
+            true => Err(ArchiveError::OutputHasOtherDecisions),
+            false => Ok(()),
+        }
     }
 }
 

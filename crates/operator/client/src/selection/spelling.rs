@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_core::RobotId;
 use qlease_registry::{RobotFilter, RobotRecord};
 
-use super::lookup::Lookup;
+use super::lookup::{Lookup, UnknownIds};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::{Client, ClientError, UnappliedId};
 
@@ -82,6 +82,24 @@ impl Matches {
 }
 
 impl Client {
+    /// Returns the records of `ids`, without each ID that a revocation would take for another robot's.
+    pub(crate) async fn read_revocable_ids(
+        &self,
+        ids: BTreeSet<RobotId>,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let mut matches = Matches::new(Lookup {
+            unknown_ids: UnknownIds::Block,
+            accepts_blocked_ids: false,
+        });
+        self.match_spellings(ids.clone(), Search::UnknownWords, &mut matches)
+            .await?;
+        let exact_ids =
+            (ids.iter()).filter(|id| matches.find_robot(id).is_none_or(|(found, _)| found == *id));
+        Ok(Vec::from_iter(
+            exact_ids.map(|id| (id.clone(), matches.get_record(id))),
+        ))
+    }
+
     /// Adds the records of `words` to `matches`.
     pub(super) async fn read_exact_ids(
         &self,

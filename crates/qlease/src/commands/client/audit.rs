@@ -86,6 +86,7 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
             decision.created_at.clone(),
             match &decision.person {
                 Some(person) => format!("{} for {person}", decision.approved_by.join(", ")),
+                None if decision.approved_by.is_empty() => decision.author.clone(),
                 None => decision.approved_by.join(", "),
             },
             actions.join(", "),

@@ -87,6 +87,14 @@ pub async fn run_command(
                 (DecisionState::NotCommitted, Some(DecisionFailure::NotSent(_))) => {
                     Err(CommandError::NoQuorum("decision was not sent".into()).into())
                 }
+                (DecisionState::NotCommitted, _)
+                    if let Ok(sequence @ 1..) = session.client.get_start_sequence().await =>
+                {
+                    Err(CommandError::OutcomeUnknown(format!(
+                        "the log starts after decision {sequence}, so a decision of the restored backup may have been applied; check its robots"
+                    ))
+                    .into())
+                }
                 _ => {
                     Err(CommandError::OutcomeUnknown("decision is not acknowledged".into()).into())
                 }

@@ -83,7 +83,7 @@ impl BackupArguments {
         );
         let directory = genesis_file.parent().expect("the path has a file name");
         create_directory(directory, 0o777)?;
-        self.report_restore(&state, directory)?;
+        self.report_restore(&state, directory, existing_hash.is_some())?;
         if existing_hash.is_none() {
             (header.write_file(genesis_file, files))
                 .with_context(|| format!("cannot write {path_text}"))?;
@@ -92,8 +92,14 @@ impl BackupArguments {
         Ok((header.options.trust_bundle, header.state_hash))
     }
 
-    /// Says what the operator must review, and writes the list of unconfirmed robots.
-    fn report_restore(&self, state: &RestoredState, output_directory: &Path) -> anyhow::Result<()> {
+    /// Says what the operator must review, and writes the list of unconfirmed robots. If the
+    /// restore `is_repeated`, an existing list stays, because the operator may have deleted lines.
+    fn report_restore(
+        &self,
+        state: &RestoredState,
+        output_directory: &Path,
+        is_repeated: bool,
+    ) -> anyhow::Result<()> {
         match state.backup.get_end_time() {
             Some(time) => print_note(format_args!(
                 "warning: the backup ends at {} and lacks any later removal of a robot, an operator or a gateway key",
@@ -116,7 +122,11 @@ impl BackupArguments {
             .unconfirmed_ids
             .iter()
             .map(|robot_id| format!("{robot_id}\n"));
-        write_output_file(&path, String::from_iter(lines).as_bytes(), OutputKind::Text)?;
+        if is_repeated && path.is_file() {
+            print_message(format_args!("Kept {}", path.display()));
+        } else {
+            write_output_file(&path, String::from_iter(lines).as_bytes(), OutputKind::Text)?;
+        }
         print_message(format_args!(
             "Revoked until confirmed: {}. Review {}, and pass it to `qlease robot reinstate --ids-from`.",
             format_count(state.unconfirmed_ids.len(), "robot"),

@@ -1,10 +1,12 @@
 //! `qlease backup diff`.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use qlease_client::archive::BackupDifference;
 use qlease_config::{OutputKind, write_output_file};
+use qlease_core::RobotId;
 use serde_json::json;
 
 use crate::commands::client::archive::{ArchiveArguments, name_part_file};
@@ -19,7 +21,7 @@ const LISTED_ENTRY_COUNT_MAX: usize = 5;
 pub struct DifferenceArguments {
     #[command(flatten)]
     archive: ArchiveArguments,
-    /// Write the IDs of the robots to revoke to FILE, instead of into the printed command
+    /// Write the IDs of the enrolled robots to revoke to FILE, instead of into the printed command
     #[arg(long = "ids-out", value_name = "FILE")]
     id_file: Option<PathBuf>,
 }
@@ -52,14 +54,15 @@ impl DifferenceArguments {
         if !difference.removed_robot_ids.is_empty() {
             let selection = match &self.id_file {
                 Some(path) => format!("--ids-from={}", quote_word(&path.to_string_lossy())),
-                None => {
-                    let robot_ids = difference.removed_robot_ids.iter();
-                    Vec::from_iter(robot_ids.map(|robot_id| quote_word(robot_id.as_str())))
-                        .join(" ")
-                }
+                None => format_id_arguments(&difference.removed_robot_ids),
             };
+            commands.push(format!("qlease robot revoke {reason} {selection}"));
+        }
+        // An unknown ID without a digit is blocked only as an argument, and not beside a robot's ID.
+        if !difference.unknown_robot_ids.is_empty() {
+            let arguments = format_id_arguments(&difference.unknown_robot_ids);
             commands.push(format!(
-                "qlease robot revoke {selection} --block-unknown {reason}"
+                "qlease robot revoke --block-unknown {reason} {arguments}"
             ));
         }
         for name in &difference.removed_operators {
@@ -109,6 +112,14 @@ fn describe_difference(difference: &BackupDifference, commands: &[String]) -> St
         lines.extend(commands.iter().map(|command| format!("  {command}")));
     }
     Vec::from_iter(lines.iter().map(|line| escape_text(line.trim_end()))).join("\n")
+}
+
+/// Formats `robot_ids` as the last arguments of a command.
+fn format_id_arguments(robot_ids: &BTreeSet<RobotId>) -> String {
+    let resembles_option = robot_ids.iter().any(|id| id.as_str().starts_with('-'));
+    let separator = resembles_option.then_some("--".into());
+    let words = robot_ids.iter().map(|id| quote_word(id.as_str()));
+    Vec::from_iter(separator.into_iter().chain(words)).join(" ")
 }
 
 fn quote_word(word: &str) -> Cow<'_, str> {
