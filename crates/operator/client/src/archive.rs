@@ -141,9 +141,9 @@ pub enum ArchiveError {
     )]
     OutputHasOtherDecisions,
     #[error(
-        "backup has the state after decision {0} without its log, so its later decisions cannot be listed; restore from it instead"
+        "backup has a state without its log, so the decisions {0} to {1} cannot be listed; compare a backup that has them"
     )]
-    DifferenceWithoutLog(u64),
+    DifferenceWithoutLog(u64, u64),
     #[error(
         "archive does not contain the trust bundle of epoch {0}; it is from another cluster, or \
          older than that bundle"

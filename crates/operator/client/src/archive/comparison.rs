@@ -77,7 +77,10 @@ impl Client {
             .max()
             .ok_or(create_error(ArchiveError::UnrelatedBackup))?;
         if common_sequence < backup.get_start_sequence() {
-            let error = ArchiveError::DifferenceWithoutLog(backup.get_start_sequence());
+            let error = ArchiveError::DifferenceWithoutLog(
+                common_sequence + 1,
+                backup.get_start_sequence(),
+            );
             return Err(create_error(error));
         }
         let sites = SiteDirectory::from_iter(backup.iter_sites().map(|site| site.create_summary()));
