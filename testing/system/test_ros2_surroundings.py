@@ -60,6 +60,17 @@ def test_zone_ends_with_its_publisher_until_a_successor_names_one(start_robot: S
     robot.wait_for_limit(math.inf)
 
 
+def test_undecodable_zone_ends_with_a_successor_of_another_qos(start_robot: StartRobot) -> None:
+    robot = start_robot("--zone-input=zone")
+    writer = robot.create_writer("zone", String, LATCHED_QOS)
+    writer.write(create_raw_string(b"S\xfcd"))
+    robot.adapter.wait_for_log("cannot decode")
+    del writer
+    robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 1)
+    robot.repeat_message("zone", lambda: String("dock"))
+    robot.wait_for_limit(math.inf)
+
+
 def test_zone_that_is_not_latched_expires(start_robot: StartRobot) -> None:
     robot = start_robot("--zone-input=zone")
     writer = robot.create_writer("zone", String)

@@ -74,8 +74,8 @@ class InputTopic(Generic[Message, Value]):
         }
         self._event_indexes = count(1)
         self._guids_by_handle: dict[int, str] = {}
-        # An undecodable message names no publisher.
-        self._errors_by_reader: dict[int, str] = {}
+        # An undecodable message names no publisher, so each error has the GUIDs of all possible ones.
+        self._errors_by_reader: dict[int, tuple[str, set[str]]] = {}
         self._stalls = StallTracker()
         self._polled_at = -math.inf
 
@@ -96,7 +96,7 @@ class InputTopic(Generic[Message, Value]):
         for reader_index, messages in enumerate(batches):
             for message in messages:
                 if isinstance(message, UndecodableMessage):
-                    self._errors_by_reader[reader_index] = message.error
+                    self._errors_by_reader[reader_index] = message.error, set(guids.values())
                     continue
                 self._errors_by_reader.pop(reader_index, None)
                 handle = get_publication_handle(message)
@@ -104,6 +104,7 @@ class InputTopic(Generic[Message, Value]):
                 if handle not in publishers or publishers[handle][1] == reader_index:
                     source = self._find_source(guids.get(handle, f"handle-{handle}"))
                     self._record_message(source, message, sent_at)
+                    self._forget_departed_errors()
         for source in self._sources.values():
             if source.is_matched and source.guid not in self._guids_by_handle.values():
                 source.is_matched, source.departure_index = False, next(self._event_indexes)
@@ -124,7 +125,8 @@ class InputTopic(Generic[Message, Value]):
 
     def list_errors(self, sources: Sequence[Source[Value]]) -> list[str]:
         """Describe the invalid last messages of the topic and of `sources`."""
-        errors = {*self._errors_by_reader.values(), *(source.error for source in sources)}
+        reader_errors = (error for error, _ in self._errors_by_reader.values())
+        errors = {*reader_errors, *(source.error for source in sources)}
         return sorted(filter(None, errors))
 
     def read_value(self, now: float, timeout_s: float) -> Value:
@@ -153,6 +155,14 @@ class InputTopic(Generic[Message, Value]):
         """Return the valid messages of the last `timeout_s`, one for each publisher."""
         recent = (item for item in self._sources.values() if now < item.sent_at + timeout_s)
         return [source.value for source in recent if source.value is not None]
+
+    def _forget_departed_errors(self) -> None:
+        """A successor with another QoS does not reach the reader that has the error."""
+        self._errors_by_reader = {
+            reader_index: (error, guids)
+            for reader_index, (error, guids) in self._errors_by_reader.items()
+            if not guids.isdisjoint(self._guids_by_handle.values())
+        }
 
     def _find_source(self, guid: str) -> Source[Value]:
         if guid not in self._sources:
