@@ -42,8 +42,10 @@ def test_other_host_needs_tls_and_the_token(cluster: Cluster) -> None:
         server.restart_process()
         assert server.wait_for_exit() == 1
         assert "expected a token of at least" in server.read_log()
+        report = cluster.run_qlease("doctor", server.config_file, check=False)
+        assert "expected a token of at least" in report.stdout
 
-        (directory / "tls.token").write_text(f"{TOKEN}\r\n")
+        (directory / "tls.token").write_text(f"\ufeff{TOKEN}\r\n")
         server.start_process()
         server.wait_for_readiness()
         tls = ("--cacert", directory / "tls.crt")

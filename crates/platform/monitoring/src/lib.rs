@@ -11,4 +11,4 @@ pub use http::serve_http;
 pub use logging::{LogArguments, LogGuard};
 pub use prometheus_client;
 pub use shutdown::listen_for_shutdown;
-pub use tls::has_bearer_token;
+pub use tls::{check_tls_files, has_bearer_token};

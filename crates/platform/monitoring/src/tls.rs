@@ -1,6 +1,7 @@
 //! Serves the monitoring endpoints to other hosts, over TLS and only with a bearer token.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use axum::Router;
@@ -34,19 +35,25 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub(crate) fn load(config: &MonitoringTlsConfig) -> Result<Self, ConfigError> {
-        let token = read_file(&config.token_file, FILE_SIZE_MAX)?;
+        let token = read_text_file(&config.token_file)?;
         let token = token.trim_ascii();
         if token.len() < TOKEN_SIZE_MIN || !token.iter().all(u8::is_ascii_graphic) {
             let message = format!("expected a token of at least {TOKEN_SIZE_MIN} ASCII characters");
             return Err(ConfigError::from_message(&config.token_file, message));
         }
-        let chain = read_file(&config.certificate_file, FILE_SIZE_MAX)?;
-        let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<_, _>>();
+        let chain = read_text_file(&config.certificate_file)?;
+        let chain = CertificateDer::pem_slice_iter(&chain).collect::<Result<Vec<_>, _>>();
         let create_error = |path, error: &dyn std::fmt::Display| {
             ConfigError::from_message(path, format!("cannot use it for TLS: {error}"))
         };
         let chain = chain.map_err(|error| create_error(&config.certificate_file, &error))?;
-        let key = PrivateKeyDer::from_pem_slice(&read_file(&config.key_file, FILE_SIZE_MAX)?)
+        if chain.is_empty() {
+            return Err(create_error(
+                &config.certificate_file,
+                &"expected a PEM certificate",
+            ));
+        }
+        let key = PrivateKeyDer::from_pem_slice(&read_text_file(&config.key_file)?)
             .map_err(|error| create_error(&config.key_file, &error))?;
         let server_config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
@@ -59,6 +66,20 @@ impl Credentials {
             token: token.into(),
         })
     }
+}
+
+/// Fails if a server would not start with the files of `config`.
+pub fn check_tls_files(config: &MonitoringTlsConfig) -> Result<(), ConfigError> {
+    Credentials::load(config).map(drop)
+}
+
+/// Omits the byte order mark that some editors write.
+fn read_text_file(path: &Path) -> Result<Vec<u8>, ConfigError> {
+    let content = read_file(path, FILE_SIZE_MAX)?;
+    Ok((content
+        .strip_prefix("\u{feff}".as_bytes())
+        .unwrap_or(&content))
+    .to_vec())
 }
 
 /// Serves one connection. Plain HTTP is only for loopback, where supervisors and `doctor` ask. The

@@ -10,6 +10,7 @@ use qlease_config::{
     ConfigFile, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig, read_toml,
 };
 use qlease_core::TrustBundle;
+use qlease_monitoring::check_tls_files;
 use serde::Serialize;
 use serde_json::json;
 
@@ -115,6 +116,7 @@ impl ConfigArguments {
             }
             ConfigKind::Replica => {
                 let config = ReplicaConfig::load(path)?;
+                config.monitoring_tls.iter().try_for_each(check_tls_files)?;
                 let startup = qlease_replica::check_startup(&config)?;
                 let key_file = &config.attestation_key_file;
                 if !startup.has_attestation_key {
@@ -126,6 +128,7 @@ impl ConfigArguments {
             }
             ConfigKind::Gateway => {
                 let config = GatewayConfig::load(path)?;
+                config.monitoring_tls.iter().try_for_each(check_tls_files)?;
                 let storage_error = qlease_gateway::check_startup(&config)?.storage_error;
                 warnings.extend(
                     storage_error
