@@ -35,7 +35,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (351)
+## Fixed (358)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -49,8 +49,10 @@ mechanism or the release that had it is gone.
 - [`decision approve` refuses a valid addition of an operator after another addition](approve-refuses-second-addition.md)
 - [The audit log's repair appends the same entries without end](audit-repair-repeats-after-header-damage.md)
 - [An audit search returns the decisions of another robot or operator](audit-search-mixes-letter-case.md)
+- [The command that `backup diff` prints revokes no robot, or another one](backup-diff-command-fails.md)
 - [A backup without a quorum reports an unknown outcome](backup-exits-4.md)
 - [A backup failed on a link of 2 Mbit/s](backup-fails-on-slow-link.md)
+- [A backup replaces a file with decisions that it lacks](backup-overwrites-longer-backup.md)
 - [`backup create` reports an unknown outcome although it changes nothing](backup-reports-unknown-outcome.md)
 - [The printed end of a backup is its last author's clock](backup-time-hides-later-revocation.md)
 - [A backward step of over 2 s revives earlier leases](backward-step-revives-leases.md)
@@ -85,6 +87,7 @@ mechanism or the release that had it is gone.
 - [The console omitted parts of a revocation's result](console-omits-partial-result.md)
 - [Rows jumped, and a robot's page contradicted itself (U16)](console-pages-jump-and-contradict.md)
 - [The console reports no quorum while it reads the registry over a slow link](console-read-causes-false-quorum-alert.md)
+- [A shared console readmits a session that the provider has refused](console-readmits-ended-session.md)
 - [A preview waited without end, and a failed download blamed the console (U11)](console-request-hangs-or-names-wrong-cause.md)
 - [A result repeated the preview's "Nothing changes"](console-result-repeats-preview.md)
 - [A console sent a revocation after it was discarded](console-sends-discarded-revocation.md)
@@ -120,6 +123,7 @@ mechanism or the release that had it is gone.
 - [The doctor calls a recovering replica stopped](doctor-calls-recovering-replica-stopped.md)
 - [Without a quorum, `doctor` called a running gateway stopped](doctor-calls-running-gateway-stopped.md)
 - [`qlease-agent doctor` passes an agent that cannot write its state directory](doctor-hides-agent-storage-error.md)
+- [`doctor` passes a configuration whose `monitoring_tls` stops the server](doctor-ignores-monitoring-tls.md)
 - [`doctor` stops warning about a removed key's join token once the name is reused](doctor-misses-token-of-replaced-key.md)
 - [The doctor passes a site whose published gateway address is dead](doctor-passes-dead-published-gateway.md)
 - [`doctor` passed gateways that were listed under the wrong site](doctor-passes-gateway-of-wrong-site.md)
@@ -171,6 +175,7 @@ mechanism or the release that had it is gone.
 - [A Greek question mark in a label makes an export invalid](import-normalizes-label-syntax.md)
 - [Several retired rows with keys were imported as active robots](import-of-several-retired-rows-leaves-them-active.md)
 - [An import enrolled retired rows as active](import-retired-rows-become-active.md)
+- [`decision status` never resolves an inherited decision](inherited-decision-has-unknown-outcome.md)
 - [A gateway that reaches fewer than three replicas gives reports to a removed key](isolated-gateway-keeps-removed-operator.md)
 - [Jitter with loss makes renewals miss P5 (K13)](jitter-with-loss-delays-renewals.md)
 - [A robot that was once moved repeats its join request in the wrong site](join-after-move-asks-former-site.md)
@@ -257,6 +262,7 @@ mechanism or the release that had it is gone.
 - [A removed operator can still read robots' reports (W29)](removed-operator-reads-reports.md)
 - [A replica reports a repaired audit log, but cannot start again](repaired-replica-cannot-restart.md)
 - [A repeated proposal with a removed approver prints two results](repeated-proposal-prints-two-results.md)
+- [A repeated `init cluster --backup` resets the reviewed list of robots](repeated-restore-resets-reviewed-list.md)
 - [A replaced key's progress mark hides its successor's rollbacks](replaced-key-leaves-progress-mark.md)
 - [A robot stayed "normal" after its key was replaced (U12)](replaced-key-reported-normal.md)
 - [`replace-replica` accepted the keys of a replica that had been replaced](replaced-replica-key-accepted-again.md)
@@ -321,6 +327,7 @@ mechanism or the release that had it is gone.
 - [A robot that a faulty ROS 2 input slowed was reported at full speed](ros2-slowed-robot-reported-normal.md)
 - [The ROS 2 adapter slows an observe-only robot after a failed check](ros2-slows-observe-only-robot.md)
 - [The ROS 2 adapter used a whole core without a command publisher](ros2-spins-without-command-publisher.md)
+- [An undecodable zone slows a robot until the adapter restarts](ros2-undecodable-zone-outlasts-publisher.md)
 - [A key rotation without five attestation keys stopped the cluster for good](rotation-without-closing-quorum-stops-cluster.md)
 - [`deploy.yml` failed after the runbook's replacement of a gateway key](runbook-gateway-key-blocks-playbook.md)
 - [A faulty replica saved feed credit and spent it at once (K7)](saved-feed-credit-fills-uplink.md)
