@@ -13,7 +13,7 @@ CreateState = Callable[[str], dict[str, object] | None]
 
 class Simulation:
     def __init__(self) -> None:
-        self._tracker = PauseTracker(Vehicle("acme", "1"))
+        self.tracker = PauseTracker(Vehicle("acme", "1"))
         self._now = 0
         self._last_action_id = ""
 
@@ -22,11 +22,11 @@ class Simulation:
         action_ids = []
         for _ in range(3600):
             self._now += 1
-            if action_id := self._tracker.poll_action_id(self._now):
+            if action_id := self.tracker.poll_action_id(self._now):
                 self._last_action_id = action_id
                 action_ids.append(action_id)
             if (state := create_state(self._last_action_id)) is not None:
-                self._tracker.handle_state(state)
+                self.tracker.handle_state(state)
         return action_ids
 
 
@@ -63,6 +63,14 @@ def test_offline_vehicle_gets_the_same_action_once_it_reports_a_state() -> None:
     simulation = Simulation()
     expected = set(simulation.run_hour(lambda _: None))
     assert set(simulation.run_hour(lambda _: {"paused": False})) == expected
+
+
+def test_offline_vehicle_gets_bounded_repeats_once_it_sends_undecodable_states() -> None:
+    simulation = Simulation()
+    expected = simulation.run_hour(lambda _: None)
+    assert (
+        simulation.run_hour(lambda _: simulation.tracker.handle_undecodable_state("")) == expected
+    )
 
 
 @pytest.mark.parametrize(

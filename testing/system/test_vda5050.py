@@ -112,10 +112,19 @@ def test_state_with_a_faulty_encoding_confirms_and_ends_a_pause(
     assert "is not paused" not in bridge.read_log()
 
 
-def test_undecodable_state_ends_the_confirmation_and_is_named(warehouse: Cluster) -> None:
+@pytest.mark.parametrize(
+    "encode_state",
+    [
+        pytest.param(lambda s: json.dumps(s).encode()[:-3], id="truncated"),
+        pytest.param(lambda s: json.dumps({"state": s}).encode(), id="wrapped"),
+    ],
+)
+def test_undecodable_state_ends_the_confirmation_and_is_named(
+    warehouse: Cluster, encode_state: EncodeState
+) -> None:
     bridge = start_bridge(warehouse)
     vehicle = pause_vehicle(warehouse, bridge)
-    vehicle.encode_state = lambda state: json.dumps(state).encode()[:-3]
+    vehicle.encode_state = encode_state
     vehicle.is_paused = False
     vehicle.wait_for_pause()
     bridge.wait_for_log("its states cannot be decoded")

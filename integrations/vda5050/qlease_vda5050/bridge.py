@@ -59,6 +59,8 @@ def decode_state(payload: bytes | bytearray) -> dict[str, object] | str:
         return "not a JSON object"
     if not isinstance(state.get("paused"), bool | None):
         return "`paused` is not a Boolean"
+    if state.get("paused") is None and state.get("driving") is None:
+        return "it has neither `paused` nor `driving`"
     return state
 
 

@@ -101,6 +101,8 @@ class PauseTracker:
         """End the confirmation, because the state may say that the vehicle has resumed."""
         if self._decoding_error is None:
             logger.warning("cannot decode a state of %s: %s", self.vehicle, error)
+            # The vehicle is connected, and may obey the transmissions that it missed while silent.
+            self._action.unanswered_count = 0
         self._decoding_error = error
         if self._is_paused:
             self.reset_action()
