@@ -94,7 +94,8 @@ def is_guard_authentic(guard: Json, model: Model) -> bool:
         if event.request.get("operator", "auditor") == guard["author"]:
             output = event.response.get("output") or {}
             digests += [item["digest"] for item in output.get("decisions", [])]
-    return any(digest.startswith(prefix) for digest in digests)
+    is_well_formed = len(guard["entries"]) == 1 and bool(prefix)
+    return is_well_formed and any(digest.startswith(prefix) for digest in digests)
 
 
 def check_log(model: Model, report: Report) -> None:

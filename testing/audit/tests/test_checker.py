@@ -327,6 +327,16 @@ def test_guard_must_name_a_decision_of_its_author(author: str, is_sent: bool) ->
     assert has_violation != (author == "auditor" and is_sent)
 
 
+@pytest.mark.parametrize("has_digest", [False, True])
+def test_guard_has_a_digest_and_no_other_entry(has_digest: bool) -> None:
+    example = Example()
+    digest = example.revocation.response["output"]["decisions"][0]["digest"] if has_digest else ""
+    entry = {"action": "guard_removal", "target": f"decision {digest}", "result": "applied"}
+    guard = {"sequence": len(example.log) + 1, "digest": "guard", "author": "auditor", "reason": ""}
+    example.log.append(guard | {"entries": [entry] * (1 + has_digest)})
+    assert "no_forged_decision" in example.run_checks().violations
+
+
 @pytest.mark.parametrize("shares_console_key", [False, True])
 def test_unsent_command_may_commit_only_through_the_console(shares_console_key: bool) -> None:
     example = Example()
