@@ -21,14 +21,17 @@ exclusion with random words into 3,000 lists. Every one is refused, with and wit
 
 These needed rules of their own, and none needs a vocabulary.
 
-- **Markers.** `[x]` beside `[ ]`, `+` beside `-`, and `;` before some lines select without a word. They are list syntax only if every row has the same.
+- **Markers.** `[x]` beside `[ ]`, `●` beside `○`, `+` beside `-`, and `;` before some lines select without a word. They are list syntax only if every row has the same.
 - **Headings that are valid IDs.** `Aisle3:` and `--n-3` have a digit, so the colon and the leading hyphen make them text. `Aisle3` is an unknown ID, and a removal
   applies to the robots under it with exit code 3. That is the price of not holding back a revocation for one typing error.
 - **Stray quotes.** A ditto mark joins two CSV rows, and drops a robot silently. Each physical line of a record is therefore checked for a robot in the ID column.
   The first attempt looked for line breaks in cells, and failed because the CSV reader trims them.
-- **Notes in qlease's own output.** A row whose cells do not fit their columns is text. A note that reads as part of a zone name or a label's value is not noticed.
+- **Notes in qlease's own output.** A row whose cells do not fit their columns is text. A note can also read as part of a name or a label's value,
+  so with a quorum each name must exist, and no value may be the robot's present one followed by words. Comparing whole rows would refuse older output.
+  Without a quorum, a row of `robot list` that ends with several words is text; a note of one word, or inside a CSV cell, is then not noticed.
 - **Superscripts.** Unicode normalization turns `n-1²` into the ID `n-12`.
 - **The wrong column.** `--column ID --block-unknown` would still block database keys, so a column without any robot is refused if another column has one.
+  Without a quorum nothing shows that, so a column blocks nothing.
 
 ## Departures from the first design
 

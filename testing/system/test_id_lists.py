@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from .harness import Cluster, Operator
+from .harness import REPLICA_COUNT, Cluster, Operator
 
 NETBOX_EXPORT = (
     "Name,Status,Site,Role,Manufacturer,ID,Serial number\r\n"
@@ -154,3 +154,63 @@ def test_outage_accepts_word_without_digit_only_as_argument(cluster: Cluster) ->
         replica.resume_process()
     cluster.run_qlease("decision resend --timeout=60")
     assert list_statuses(cluster, robot_ids) == ["revoked"] * 4 + ["active"] * 2
+
+
+def create_offline_operator(cluster: Cluster) -> Operator:
+    return cluster.copy_operator("offline", replica_addresses=["127.0.0.1:7700"] * REPLICA_COUNT)
+
+
+def test_note_in_own_output_holds_back_a_change(cluster: Cluster) -> None:
+    cluster.create_site("south", "Cold store,Kühlhaus")
+    cluster.import_robots(["amr-1"], labels="model=x2")
+    cluster.import_robots(["amr-2"], "south", "Cold store;Kühlhaus")
+    cluster.import_robots(["amr-3"], labels="model=Tugger X")
+    listing = cluster.run_qlease("robot list").stdout
+    export = cluster.run_qlease("robot export").stdout
+    texts = [export.replace("=x2", "=x2 (keep)"), export.replace("Cold store", "keep")]
+    for row in listing.splitlines()[1:]:
+        texts += [
+            listing.replace(row, row + note) for note in (" # keep", " nicht sperren", "保留")
+        ]
+    for text in texts:
+        Path("ids").write_text(text)
+        result = cluster.submit_change("robot revoke --ids-from ids", check=False)
+        assert (result.returncode, "ambiguous" in result.stderr) == (3, True), text
+    Path("ids").write_text(listing.replace("=x2", "=x2 # keep"))
+    command = "robot revoke --ids-from ids --reason=test --yes --timeout=1"
+    result = create_offline_operator(cluster).run_qlease(command, check=False)
+    assert (result.returncode, "you mean: amr-1 amr-2 amr-3\n" in result.stderr) == (3, True)
+    # Output stays valid after its labels, zones and sites have changed.
+    for text in listing, export:
+        Path("ids").write_text(text)
+        cluster.submit_change("robot label --ids-from ids --set model=x")
+        cluster.submit_change("robot move --ids-from ids --to-site north --to-zone aisle")
+
+
+def test_audit_export_selects_only_robots(cluster: Cluster) -> None:
+    cluster.import_robots(["eva"])
+    cluster.add_operator("eva")
+    cluster.create_site("south")
+    cluster.import_robots(["amr-1"])
+    Path("ids").write_text(cluster.run_qlease("audit list --csv --limit 3").stdout)
+    cluster.submit_change("robot revoke --ids-from ids --block-unknown")
+    assert cluster.get_robot_statuses() == {"amr-1": "revoked", "eva": "active"}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "unknown_id"),
+    [
+        ("--ids-from devices.csv --column ID", "41"),
+        ("amr-1 not amr-2", "not"),
+        ("amr-1..amr-2", "amr-1..amr-2"),
+    ],
+)
+def test_outage_blocks_no_word_that_a_quorum_would_refuse(
+    cluster: Cluster, arguments: str, unknown_id: str
+) -> None:
+    Path("devices.csv").write_text(NETBOX_EXPORT.format(*import_pair(cluster, "amr")))
+    command = f"robot revoke {arguments} --block-unknown --reason=test --yes --timeout=1"
+    assert create_offline_operator(cluster).run_qlease(command, check=False).returncode == 5
+    result = cluster.run_qlease("decision resend --timeout=60", check=False)
+    assert (result.returncode, f"not applied: {unknown_id}:" in result.stderr) == (3, True)
+    assert list(cluster.get_robot_statuses()) == ["amr-1", "amr-2"]

@@ -29,10 +29,11 @@ use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, S
 
 pub use self::state::SignedChange;
 use self::state::{AttemptResult, DecisionAttempts};
+use crate::input::has_digit;
 use crate::pending::PendingStore;
 use crate::{
     ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, EntryResult,
-    Progress, RobotOperation, Selector, format_time,
+    Progress, RobotOperation, Selector, UnappliedCause, format_time,
 };
 
 impl Client {
@@ -265,6 +266,16 @@ impl Client {
         plan.changes.retain(|entry| {
             entry.action != RobotAction::Revoke || !final_ids.contains(&entry.robot_id)
         });
+        // `a-1 not a-2` must not end as a success by blocking "not".
+        if plan.robots.iter().any(|robot| robot.site.is_some()) {
+            let words = Vec::from_iter(plan.changes.extract_if(.., |entry| {
+                entry.action == RobotAction::Block && !has_digit(entry.robot_id.as_str())
+            }));
+            for entry in words {
+                let message = "robot is not enrolled, and a word without a digit is not blocked beside robots";
+                plan.add_unapplied_id(&entry.robot_id, UnappliedCause::Unknown, message.into());
+            }
+        }
         change.add_follow_ups(self.sign_follow_ups(&change.decisions[0].decision, &plan.changes));
         change.plan.not_applied.extend(plan.not_applied);
         change.plan.corrected_ids = plan.corrected_ids;

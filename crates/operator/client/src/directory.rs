@@ -99,6 +99,12 @@ impl SiteDirectory {
             .collect()
     }
 
+    /// Iterates over the names of all sites and zones.
+    pub(crate) fn iter_names(&self) -> impl Iterator<Item = &str> {
+        let names = (self.0.values()).flat_map(|site| site.zone_names.iter().chain([&site.name]));
+        names.map(String::as_str)
+    }
+
     /// Returns the name of a site, or `#ID` if it is unknown.
     pub fn get_site_name(&self, site_id: SiteId) -> String {
         self.0

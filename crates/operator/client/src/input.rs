@@ -13,7 +13,9 @@ pub(crate) use self::id_list::read_id_list;
 pub(crate) use self::id_rows::{IdList, Row, RowContent};
 pub use self::labels::parse_labels;
 pub(crate) use self::labels::{deserialize_labels, format_labels};
-pub(crate) use self::words::{clean_word, has_digit, is_mistyped_id, resembles_id, scan_words};
+pub(crate) use self::words::{
+    clean_word, fold_text, has_digit, is_mistyped_id, resembles_id, scan_words,
+};
 
 /// The quotation marks of keyboards, word processors and Markdown.
 const QUOTES: [char; 12] = ['"', '\'', '`', '‘', '’', '‚', '“', '”', '„', '«', '»', '´'];

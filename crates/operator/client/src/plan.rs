@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use qlease_core::RobotId;
 use qlease_registry::{Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role};
 
+use crate::input::{resembles_id, scan_words};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::selection::Lookup;
 use crate::{
@@ -116,7 +117,8 @@ impl Client {
                 robots = self.plan_reinstatement(robots, selector, &mut plan).await?;
             }
             RobotOperation::Revoke if options.block_unknown_ids => {
-                self.exclude_unblockable_ids(&mut robots, &mut plan).await?
+                self.exclude_unblockable_ids(&mut robots, &mut plan).await?;
+                self.exclude_compound_ids(&mut robots, &mut plan).await?
             }
             RobotOperation::Retire => check_retirement(&robots, selector)?,
             RobotOperation::UpdateLabels { remove, .. } if !robots.is_empty() => {
@@ -190,6 +192,39 @@ impl Client {
                 plan.add_unapplied_id(&robot_id, UnappliedCause::Unknown, message.into());
             }
         }
+        Ok(())
+    }
+
+    /// Reports the unknown `robots` whose ID contains that of an active robot, as a host name or the
+    /// range `a-1..a-4` does. Blocking one would be a success that leaves the robot trusted.
+    async fn exclude_compound_ids(
+        &self,
+        robots: &mut Vec<(RobotId, RobotRecord)>,
+        plan: &mut ChangePlan,
+    ) -> Result<(), ClientError> {
+        let list_parts = |(id, record): &(RobotId, RobotRecord)| {
+            let parts = id.as_str().split(['.', ':']);
+            let parts = parts.filter(|part| record.enrolment.is_none() && *part != id.as_str());
+            Vec::from_iter(parts.flat_map(scan_words).filter(resembles_id))
+        };
+        let parts = BTreeSet::from_iter(robots.iter().flat_map(list_parts));
+        if parts.is_empty() {
+            return Ok(());
+        }
+        let mut records = self.get_robots_with_ids(Vec::from_iter(parts)).await?;
+        records.retain(|(_, record)| record.status == RobotStatus::Active);
+        let active_ids = BTreeSet::from_iter(records.into_iter().map(|(id, _)| id));
+        robots.retain(|robot| {
+            let part = list_parts(robot)
+                .into_iter()
+                .find(|id| active_ids.contains(id));
+            if let Some(id) = &part {
+                let message =
+                    format!("robot is not enrolled, and this may mean {id}, so it is not blocked");
+                plan.add_unapplied_id(&robot.0, UnappliedCause::Unknown, message);
+            }
+            part.is_none()
+        });
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 mod ambiguity;
 mod ids;
 mod lookup;
+mod notes;
 mod spelling;
 
 use qlease_core::{Digest, RobotId, ZoneSet};

@@ -269,6 +269,23 @@ impl RobotAction {
         }
     }
 
+    /// Every result of [`Self::get_name`].
+    pub const NAMES: [&str; 13] = [
+        "enrol",
+        "admit",
+        "remove_zones",
+        "revoke",
+        "reinstate",
+        "move",
+        "retire",
+        "rotate_key",
+        "set_labels",
+        "block",
+        "lift_revocation",
+        "release",
+        "enrol_revoked",
+    ];
+
     /// Returns the name that output and the audit log use.
     pub fn get_name(&self) -> &'static str {
         match self {

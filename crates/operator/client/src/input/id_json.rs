@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use qlease_core::RobotId;
 use serde_json::Value;
 
 use super::id_rows::{Column, IdList, Row, RowContent};
@@ -22,6 +23,8 @@ pub(super) struct JsonArray {
     /// The field that holds the array, which like a title may say anything.
     name: Option<String>,
     items: Vec<Value>,
+    /// The object around the array without it, unless qlease wrote that object.
+    other_fields: Option<Value>,
 }
 
 /// Reads an array, an object with one array of objects, or several values, as in JSON Lines.
@@ -31,6 +34,7 @@ pub(super) fn read_json(text: &str) -> Option<JsonArray> {
     }
     let values = serde_json::Deserializer::from_str(text).into_iter();
     let mut values: Vec<Value> = values.collect::<Result<_, _>>().ok()?;
+    let mut other_fields = None;
     let (name, items) = match &mut values[..] {
         [Value::Array(items)] => (None, std::mem::take(items)),
         [Value::Object(fields)] => {
@@ -43,13 +47,24 @@ pub(super) fn read_json(text: &str) -> Option<JsonArray> {
                     .then_some((name, items))
             });
             match (tables.next(), tables.next()) {
-                (Some((name, items)), None) => (Some(name.clone()), std::mem::take(items)),
+                (Some((name, items)), None) => {
+                    let (name, items) = (name.clone(), std::mem::take(items));
+                    fields.retain(|key, _| *key != name && key != "next_cursor");
+                    if !is_report && !fields.is_empty() {
+                        other_fields = Some(Value::Object(std::mem::take(fields)));
+                    }
+                    (Some(name), items)
+                }
                 _ => (None, values),
             }
         }
         _ => (None, values),
     };
-    Some(JsonArray { name, items })
+    Some(JsonArray {
+        name,
+        items,
+        other_fields,
+    })
 }
 
 impl JsonArray {
@@ -82,8 +97,19 @@ impl JsonArray {
             let text = name.chain([format_cell(item)]).collect();
             Row::new(number, text, read_item(item))
         });
+        // Like a title, the other fields may say anything, or name the robot that is meant.
+        let title = self.other_fields.as_ref().map(|fields| {
+            let content = match field {
+                Some(_) => RowContent::Words(Vec::new()),
+                None => RowContent::Text,
+            };
+            Row {
+                dropped_words: list_string_ids(fields),
+                ..Row::new(1, fields.to_string(), content)
+            }
+        });
         Some(IdList {
-            rows: rows.collect(),
+            rows: title.into_iter().chain(rows).collect(),
             titles: Vec::from_iter(self.name.clone().filter(|_| field.is_some())),
             has_column: field.is_some(),
         })
@@ -95,6 +121,16 @@ impl JsonArray {
             columns.entry(name).or_default().push(cell);
         }
         Vec::from_iter(columns)
+    }
+}
+
+/// Lists the strings in `value` that are valid IDs. The parser limits the depth of `value`.
+fn list_string_ids(value: &Value) -> Vec<RobotId> {
+    match value {
+        Value::String(text) => Vec::from_iter(RobotId::new(text).ok()),
+        Value::Array(items) => items.iter().flat_map(list_string_ids).collect(),
+        Value::Object(fields) => fields.values().flat_map(list_string_ids).collect(),
+        _ => Vec::new(),
     }
 }
 

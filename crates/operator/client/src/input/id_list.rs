@@ -9,14 +9,14 @@ use qlease_core::RobotId;
 use qlease_registry::RobotStatus;
 
 use super::id_json::read_json;
-use super::id_rows::{Column, IdList, Row, RowContent};
+use super::id_rows::{Column, FreeCells, IdList, Row, RowContent};
 use super::id_table::{list_columns, read_table};
 use super::words::{clean_word, fold_text, is_blank};
 
 const SEPARATORS: [char; 5] = [',', ';', '|', '&', '、'];
-const BULLETS: [char; 10] = ['•', '◦', '‣', '⁃', '▪', '■', '●', '○', '·', '\u{f0b7}'];
+const BULLETS: [char; 8] = ['•', '◦', '‣', '⁃', '▪', '■', '·', '\u{f0b7}'];
 /// These can distinguish some rows from others, so they are list syntax only if every row has the same.
-const SIGNIFICANT_MARKERS: [&str; 6] = ["[ ]", "[x]", "[X]", "+ ", "> ", ";"];
+const SIGNIFICANT_MARKERS: [&str; 8] = ["[ ]", "[x]", "[X]", "●", "○", "+ ", "> ", ";"];
 const ROBOT_LIST_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 
 /// Reads `text` as a list, as qlease's own output, or as a table that has `column`.
@@ -75,10 +75,12 @@ fn read_lines(text: &str) -> IdList {
             continue;
         }
         let (item_number, marker, content) = split_markers(folded_line.trim());
-        let content = read_robot_list_row(content).unwrap_or_else(|| read_words(content));
+        let (content, free_cells) = read_robot_list_row(content)
+            .unwrap_or_else(|| (read_words(content), FreeCells::default()));
         markers.insert(marker.to_lowercase());
         rows.push(Row {
             dropped_words: Vec::from_iter(item_number),
+            free_cells,
             ..Row::new(number, line.trim().into(), content)
         });
     }
@@ -120,7 +122,7 @@ fn split_item_number(line: &str) -> Option<(&str, &str)> {
 }
 
 /// Reads a row of `robot list`, whose first cells are an ID, a status and a version.
-fn read_robot_list_row(line: &str) -> Option<RowContent> {
+fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
     let mut cells = line
         .split("  ")
         .map(str::trim)
@@ -137,14 +139,35 @@ fn read_robot_list_row(line: &str) -> Option<RowContent> {
         cell.split(", ").all(is_name)
     };
     let is_labels = |cell: &str| cell.split(';').all(|label| label.contains('='));
-    let is_unedited = match Vec::from_iter(cells)[..] {
-        [] | ["-"] => true,
-        [site] => is_names(site),
-        [site, cell] => is_names(site) && (is_names(cell) || is_labels(cell)),
-        [site, zones, labels] => is_names(site) && is_names(zones) && is_labels(labels),
-        _ => false,
+    let cells = Vec::from_iter(cells);
+    let (name_cells, labels) = match &cells[..] {
+        ["-"] => (&[][..], ""),
+        [names @ .., labels] if !names.is_empty() && is_labels(labels) => (names, *labels),
+        names => (names, ""),
     };
-    is_unedited.then(|| RowContent::from_cell(id, true))
+    if name_cells.len() > 2 || !name_cells.iter().all(|cell| is_names(cell)) {
+        return None;
+    }
+    let mut free_cells = FreeCells::default();
+    for cell in name_cells {
+        free_cells.add_names(remove_zone_count(cell));
+    }
+    free_cells.add_labels(labels);
+    let last_value = free_cells.labels.last().map(|(_, value)| value);
+    free_cells.has_trailing_words = (last_value.or(free_cells.names.last()))
+        .is_some_and(|text| text.contains(char::is_whitespace));
+    Some((RowContent::from_cell(id, true), free_cells))
+}
+
+/// Removes the count with which `robot list` ends a long list of zones.
+fn remove_zone_count(cell: &str) -> &str {
+    let parts = cell
+        .strip_suffix(" more")
+        .and_then(|rest| rest.rsplit_once(" and "));
+    match parts {
+        Some((names, count)) if count.parse::<u32>().is_ok() => names,
+        _ => cell,
+    }
 }
 
 fn read_words(line: &str) -> RowContent {

@@ -19,8 +19,22 @@ pub(crate) struct Row {
     pub(crate) text: String,
     pub(crate) content: RowContent,
     /// The dropped words that select a robot under another reading: those of a title, an item number,
-    /// and the rows that a stray quotation mark has joined into one cell.
+    /// and the other cells of a row that is shorter than its header.
     pub(crate) dropped_words: Vec<RobotId>,
+    /// The IDs of the rows that a stray quotation mark may have joined into one cell.
+    pub(crate) joined_words: Vec<RobotId>,
+    pub(crate) free_cells: FreeCells,
+}
+
+/// The cells of qlease's own output in which only the registry tells a note from a value.
+#[derive(Default)]
+pub(crate) struct FreeCells {
+    /// The names of the site and the zones.
+    pub(crate) names: Vec<String>,
+    /// The key and the value of each label.
+    pub(crate) labels: Vec<(String, String)>,
+    /// Whether the line ends with a name or value that has a space, which a note may have added.
+    pub(crate) has_trailing_words: bool,
 }
 
 pub(crate) enum RowContent {
@@ -35,6 +49,18 @@ pub(crate) enum RowContent {
 /// The name and the cells of a column.
 pub(crate) type Column = (String, Vec<String>);
 
+impl FreeCells {
+    pub(super) fn add_names(&mut self, cell: &str) {
+        let names = cell.split([',', ';', '|', '\n']).map(str::trim);
+        (self.names).extend(names.filter(|name| !name.is_empty()).map(String::from));
+    }
+
+    pub(super) fn add_labels(&mut self, cell: &str) {
+        let pairs = cell.split(';').filter_map(|label| label.split_once('='));
+        (self.labels).extend(pairs.map(|(key, value)| (key.trim().into(), value.trim().into())));
+    }
+}
+
 impl Row {
     pub(super) fn new(number: u64, text: String, content: RowContent) -> Self {
         Self {
@@ -42,6 +68,8 @@ impl Row {
             text,
             content,
             dropped_words: Vec::new(),
+            joined_words: Vec::new(),
+            free_cells: FreeCells::default(),
         }
     }
 

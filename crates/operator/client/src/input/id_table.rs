@@ -2,10 +2,10 @@
 
 use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
-use qlease_registry::RobotStatus;
+use qlease_registry::{RobotAction, RobotStatus};
 
-use super::id_rows::{Column, IdList, Row, RowContent};
-use super::words::{clean_word, is_blank, is_mistyped_id, resembles_id, scan_words};
+use super::id_rows::{Column, FreeCells, IdList, Row, RowContent};
+use super::words::{clean_word, has_digit, is_blank, is_mistyped_id, resembles_id, scan_words};
 use crate::inventory::{
     AUDIT_HEADER, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX, normalize_column_name,
     read_records,
@@ -166,7 +166,11 @@ impl Table {
         let (header, id_index) =
             if has_only(&INVENTORY_HEADER) && find_column(names(), "keyhash").is_some() {
                 (Some(first_row), find_column(names(), "id")?)
-            } else if has_only(&AUDIT_HEADER) && find_column(names(), "digest").is_some() {
+            } else if has_only(&AUDIT_HEADER)
+                && ["action", "digest"]
+                    .iter()
+                    .all(|name| find_column(names(), name).is_some())
+            {
                 (Some(first_row), find_column(names(), "target")?)
             } else if first_row.len() == INVENTORY_HEADER.len() && has_key_hash(&first_row) {
                 (None, 0)
@@ -195,7 +199,7 @@ impl Table {
         let lines = Vec::from_iter(self.text.lines());
         let mut rows = rows.skip(layout.header.iter().count()).peekable();
         while let Some((number, row)) = rows.next() {
-            if layout.is_retired_key_row(&row) {
+            if layout.is_retired_key_row(&row) || layout.is_other_audit_row(&row) {
                 continue;
             }
             let end = rows
@@ -203,13 +207,17 @@ impl Table {
                 .map_or(lines.len(), |(next, _)| *next as usize - 1);
             let row_lines = lines.get(number as usize - 1..end).unwrap_or_default();
             let content = Self::read_row(&row, layout);
-            let mut row = Row::new(number, join_cells(&row), content);
+            let mut row = Row {
+                dropped_words: layout.list_short_row_words(&row),
+                free_cells: layout.read_free_cells(&row),
+                ..Row::new(number, join_cells(&row), content)
+            };
             let mut joined_ids = self.list_joined_ids(row_lines, layout);
             joined_ids.retain(|id| !row.get_words().contains(id));
             if joined_ids.iter().any(resembles_id) {
                 row.content = RowContent::Text;
             }
-            row.dropped_words = joined_ids;
+            row.joined_words = joined_ids;
             list.rows.push(row);
         }
         list
@@ -250,22 +258,57 @@ impl Table {
 }
 
 impl Layout {
-    /// Returns whether `row` of qlease's own output has a status or labels that qlease does not write.
-    fn has_note(&self, row: &StringRecord) -> bool {
+    /// Pairs the cells of `row` with their normalized names, if it is qlease's own output.
+    fn list_own_cells<'a>(&self, row: &'a StringRecord) -> Vec<(String, &'a str)> {
         let names = match &self.header {
+            _ if !self.is_own_output => Vec::new(),
             Some(header) => Vec::from_iter(header),
             None => INVENTORY_HEADER.into(),
         };
-        self.is_own_output
-            && names
-                .into_iter()
-                .zip(row)
-                .any(|(name, cell)| match &normalize_column_name(name)[..] {
-                    _ if cell.is_empty() => false,
-                    "status" => cell.parse::<RobotStatus>().is_err(),
-                    "labels" => !cell.contains('='),
-                    _ => false,
-                })
+        let cells = names.into_iter().map(normalize_column_name).zip(row);
+        cells.filter(|(_, cell)| !cell.is_empty()).collect()
+    }
+
+    /// Returns whether `row` of qlease's own output has a cell that qlease does not write.
+    fn has_note(&self, row: &StringRecord) -> bool {
+        (self.list_own_cells(row).iter()).any(|(name, cell)| match &name[..] {
+            "status" => cell.parse::<RobotStatus>().is_err(),
+            "labels" => !cell.contains('='),
+            "keyhash" => !has_digit(cell),
+            "action" => !RobotAction::NAMES.contains(cell),
+            // A data frame writes its index into a first column without a name.
+            "" => cell.parse::<u64>().is_err(),
+            _ => false,
+        })
+    }
+
+    fn read_free_cells(&self, row: &StringRecord) -> FreeCells {
+        let mut free_cells = FreeCells::default();
+        for (name, cell) in self.list_own_cells(row) {
+            match &name[..] {
+                "site" | "zones" => free_cells.add_names(cell),
+                "labels" => free_cells.add_labels(cell),
+                _ => {}
+            }
+        }
+        free_cells
+    }
+
+    /// Lists the other cells of a `row` that is shorter than the header, and so may be a list of IDs.
+    fn list_short_row_words(&self, row: &StringRecord) -> Vec<RobotId> {
+        let is_short = (self.header.as_ref()).is_some_and(|header| row.len() < header.len());
+        let cells = row.iter().skip(1).filter(|_| is_short);
+        Vec::from_iter(cells.filter_map(|cell| RobotId::new(&clean_word(cell)).ok()))
+    }
+
+    /// Returns whether `row` is an entry of `audit list --csv` whose target is no robot. The name of
+    /// each such action has an underscore, except `restore`.
+    fn is_other_audit_row(&self, row: &StringRecord) -> bool {
+        (self.list_own_cells(row).iter()).any(|(name, cell)| {
+            name == "action"
+                && (cell.contains('_') || *cell == "restore")
+                && !RobotAction::NAMES.contains(cell)
+        })
     }
 
     /// Returns whether `row` is a retired key of `robot export`, and so names no robot.

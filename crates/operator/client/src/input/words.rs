@@ -20,7 +20,7 @@ pub(crate) fn clean_word(word: &str) -> String {
 }
 
 /// Removes typographic variants. A superscript or circled digit must not become part of an ID.
-pub(super) fn fold_text(text: &str) -> String {
+pub(crate) fn fold_text(text: &str) -> String {
     if text.is_ascii() {
         return text.into();
     }

@@ -8,7 +8,9 @@ use qlease_core::RobotId;
 use super::ids::{SelectorLists, describe_unknown_id};
 use super::lookup::UnknownIds;
 use super::spelling::{Matches, Search};
-use crate::input::{IdList, Row, clean_word, has_digit, is_mistyped_id, resembles_id, scan_words};
+use crate::input::{
+    IdList, Row, RowContent, clean_word, has_digit, is_mistyped_id, resembles_id, scan_words,
+};
 use crate::{
     AmbiguousList, Client, ClientError, InputError, ListRow, TableColumn, UnappliedCause,
     UnappliedId,
@@ -109,7 +111,8 @@ impl SelectorLists<'_> {
 /// Lists the words of `row`: all of them for text, and otherwise those that must be IDs.
 fn list_mentions(row: &Row, is_text: bool, matches: &Matches) -> Vec<RobotId> {
     let words = row.get_words().iter().cloned();
-    if !is_text {
+    let is_own_row = matches!(row.content, RowContent::Robot(_));
+    if !is_text || is_own_row && !matches.is_verified && row.free_cells.has_trailing_words {
         return words.collect();
     }
     // An ID can start or end with the punctuation that a scan removes.

@@ -11,6 +11,7 @@ use qlease_core::RobotId;
 use qlease_registry::{EntryError, RobotRecord, RobotStatus};
 
 use super::lookup::{Lookup, UnknownIds};
+use super::notes::KnownNames;
 use super::spelling::{Matches, Search};
 use crate::input::{IdList, Row, RowContent, is_mistyped_id, read_id_list, resembles_id};
 use crate::{
@@ -25,6 +26,8 @@ pub(super) struct SelectorLists<'a> {
     pub(super) lists: Vec<IdList>,
     /// The literal elements that are not valid IDs.
     invalid_ids: Vec<UnappliedId>,
+    /// Empty without a quorum, or if no row has a name.
+    known_names: KnownNames,
 }
 
 impl Client {
@@ -35,7 +38,13 @@ impl Client {
         lookup: Lookup,
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
-        let lists = SelectorLists::read(selector)?;
+        let mut lists = SelectorLists::read(selector)?;
+        if lists
+            .iter_rows()
+            .any(|(_, row)| !row.free_cells.names.is_empty())
+        {
+            lists.known_names = KnownNames::new(&self.get_full_site_directory().await?);
+        }
         let mut matches = self.match_lists(&lists, lookup).await?;
         let has_better_column = self.has_better_column(&lists, &matches).await?;
         if has_better_column || lists.is_ambiguous(&matches) {
@@ -79,7 +88,12 @@ impl Client {
         let dropped_words = lists.iter_rows().flat_map(|(_, row)| &row.dropped_words);
         self.read_exact_ids(dropped_words.cloned(), &mut matches)
             .await?;
-        let words = lists.collect_words();
+        let mut words = lists.collect_words();
+        // These may spell a robot in another letter case.
+        for (_, row) in lists.iter_rows() {
+            let dropped_ids = row.dropped_words.iter().filter(|word| resembles_id(word));
+            words.extend(dropped_ids.chain(&row.joined_words).cloned());
+        }
         // Programs read robots by their exact IDs, and must not wait for a search.
         if lookup.unknown_ids == UnknownIds::List && lists.has_only_arguments() {
             self.read_exact_ids(words, &mut matches).await?;
@@ -119,6 +133,8 @@ impl Selector {
         if lists.is_ambiguous(&matches) {
             return Err(AmbiguousList::new(&lists, &matches).into());
         }
+        // Only a quorum shows that the column holds robots, and not the keys of a database.
+        plan.options.block_unknown_ids &= self.column.is_none();
         plan.not_applied.clone_from(&lists.invalid_ids);
         plan.skipped_titles = lists.list_titles();
         Ok(Vec::from_iter(lists.collect_words()))
@@ -162,6 +178,7 @@ impl<'a> SelectorLists<'a> {
             selector,
             lists,
             invalid_ids,
+            known_names: KnownNames::default(),
         })
     }
 
@@ -195,19 +212,21 @@ impl<'a> SelectorLists<'a> {
                     || is_mistyped_id(word) && lookup.unknown_ids != UnknownIds::Refuse
                     || accepts_any_argument && self.selector.is_argument(index)
             };
-            let may_be_robot = |word: &RobotId| match matches.is_verified {
-                true => matches.find_robot(word).is_some(),
-                false => resembles_id(word),
+            let hides_robot = if matches.is_verified {
+                let mut words = row.dropped_words.iter().chain(&row.joined_words);
+                words.any(|word| matches.find_robot(word).is_some())
+            } else {
+                row.dropped_words.iter().any(resembles_id) || !row.joined_words.is_empty()
             };
             let is_understood = match &row.content {
                 RowContent::Words(words) => words.iter().all(is_id),
-                RowContent::Robot(_) => true,
+                RowContent::Robot(id) => match matches.find_robot(id) {
+                    Some((_, record)) => !self.known_names.has_note(row, record),
+                    None => matches.is_verified || !row.free_cells.has_trailing_words,
+                },
                 RowContent::Text => false,
             };
-            (
-                row,
-                !is_understood || row.dropped_words.iter().any(may_be_robot),
-            )
+            (row, !is_understood || hides_robot)
         })
     }
 

@@ -118,6 +118,13 @@ async fn lists_and_own_output_give_the_clean_result() {
         "“n\u{2011}1” ‘n–2’",
         "n-\u{200b}1\u{a0}\u{202a}ｎ－２\u{202c}",
         "• n-1\n•n-2",
+        "● n-1\n● n-2",
+        "~~~\nn-1\nn-2\n~~~",
+        "n-1  active  3  north  dock, lift and 2 more\nn-2  active  3  north  dock",
+        &format!(",id,key_hash\n0,n-1,{key}\n1,n-2,{key}"),
+        &format!(
+            "action,target,digest\nadd_operator,n-3,{key}\nremove_zones,n-1,{key}\nrestore,cluster,{key}\nrevoke,n-2,{key}"
+        ),
         "- `n-1`\n* **n-2**",
         "- [ ] n-1\n- [ ] n-2",
         "- [X] n-1\n- [x] n-2",
@@ -140,7 +147,7 @@ async fn lists_and_own_output_give_the_clean_result() {
         "ID   STATUS   VERSION  SITE  ZONES  LABELS\nn-1  active   3  north  dock, lift  a=n-3\nn-2  revoked  4  north",
         "n-1  active   3  north  dock\nn-2  revoked  4  north",
         &format!(
-            "id,site,zones,key_hash,labels,status\nn-1,north,a,{key},,active\nn-2,,,,,retired\n,,,{key},,retired"
+            "id,site,zones,key_hash,labels,status\nn-1,north,lift,{key},,active\nn-2,,,,,retired\n,,,{key},,retired"
         ),
         &format!("sep=;\nSite;ID;Key hash\nnorth;n-1;{key}\n;;\nnorth;n-2;{key}"),
         &format!("n-1,north,dock,{key},,active\nn-2,north,dock,{key},,active"),
@@ -282,6 +289,22 @@ async fn any_other_text_selects_nothing_and_is_quoted() {
         ("n-1\n~~n-3~~", "~~"),
         ("- [x] n-1\n- [ ] n-3", "[ ]"),
         ("+ n-1\n- n-3", "+ n-1"),
+        ("● n-1\n○ n-3", "○"),
+        ("n-3  active  1  north  dock DO NOT REVOKE", "DO NOT"),
+        (
+            &format!(",id,key_hash\nkeep,n-3,{}", "7".repeat(64)),
+            "keep",
+        ),
+        ("id,key_hash,status\nn-3,keep,active", "keep"),
+        (
+            &format!("action,target,digest\nkeep,n-3,{}", "7".repeat(64)),
+            "keep",
+        ),
+        ("id,site,zones,key_hash\nn-2, n-3", "n-2, n-3"),
+        (
+            r#"{"robots": [{"id": "n-3", "status": "active", "version": 1}], "note": "keep"}"#,
+            "keep",
+        ),
         ("n-1 active 3 days ago, n-3", "days"),
         ("n-3  active  1  north  dock  keep", "keep"),
         ("n-3  active  1  north  dock <- keep", "keep"),
@@ -329,6 +352,11 @@ async fn irregular_table_selects_nothing_even_with_its_column() {
         ("note,id,witness\nhit n-4, n-3,n-1,", "hit n-4"),
         ("id,,\nn-1,n-3,n-4", "n-4"),
         ("id,serial,status\nn-3,SN1,Retired\n,SN2,Retired", "SN2"),
+        ("id,site,zones\nn-1,north,dock\nn-2, n-3", "n-2, n-3"),
+        ("id,notes\nn-3,\"bent\nAtlas,lost", "bent"),
+        ("id,notes\nn-3,\"bent\n102,lost", "bent"),
+        ("N-3\nid\nn-1", "N-3"),
+        (r#"{"id": "n-3", "contacts": [{"id": "n-1"}]}"#, "n-3"),
         ("id,id\nn-1,n-3", "exactly one column \"id\""),
         ("n-1\nn-3", "exactly one column \"id\""),
         (
@@ -348,6 +376,88 @@ async fn irregular_table_selects_nothing_even_with_its_column() {
             .to_string()
             .contains("\"Name\" (1 enrolled ID)")
     );
+}
+
+#[tokio::test]
+async fn header_selects_no_robot_with_the_name_of_a_column() {
+    let cluster = start_fleet().await;
+    for id in ["site", "status"] {
+        cluster.enrol_robot(id).await;
+    }
+    let export = format!(
+        "site,zones,key_hash,labels,status\nnorth,dock,{},,active",
+        "a1".repeat(32)
+    );
+    for (text, expected_ids) in [
+        (export.as_str(), None),
+        ("Site,Zones\nnorth,dock", None),
+        ("site\nn-1", Some("n-1 site")),
+    ] {
+        let outcome = plan_revocation(&cluster, &select_text(text)).await;
+        assert_eq!(
+            list_signed_ids(&outcome).as_deref(),
+            expected_ids,
+            "{text:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn unknown_id_that_contains_an_active_robot_is_not_blocked() {
+    let cluster = start_fleet().await;
+    let selector = select_text("n-1..n-4 n-2… n-3.site.example n-1:n-2 m-1.site.example n-12");
+    let outcome = plan_with_options(&cluster, &selector, &REVOKE, BLOCK).await;
+    assert_eq!(list_signed_ids(&outcome).unwrap(), "m-1.site.example n-12");
+    assert_eq!(outcome.unwrap().not_applied.len(), 4);
+}
+
+/// Rows of lists, tables and prose. `{}` stands for an ID, and `~` for a delimiter.
+const MIXED_ROWS: [&str; 20] = [
+    "{}",
+    "{}~{}",
+    "{}~stolen",
+    "lidar~{}",
+    "\"~{}",
+    "{}~\"",
+    "\"bent~{}",
+    "7\" wheel\"~{}",
+    "\"{}\"~\"hit\n{}\"",
+    "please revoke {}, {} and {}.",
+    "{} ({})",
+    "{} {} active 3",
+    "{}. {}",
+    "1. {}. {}",
+    "- [x] {}",
+    "... and {}",
+    "/* {} */ {}",
+    "{\"keep\": \"{}\"}",
+    "sep={}",
+    "ID  STATUS  VERSION  {}",
+];
+
+#[tokio::test]
+async fn every_robot_in_a_text_is_selected_or_offered() {
+    let cluster = start_fleet().await;
+    for seed in 0..1500 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let delimiter = [",", ", ", ";", "\t", " | ", "   ", " "]
+            .choose(random)
+            .unwrap();
+        let rows = (0..random.random_range(1..=4)).map(|_| *MIXED_ROWS.choose(random).unwrap());
+        let mut text = Vec::from_iter(rows).join("\n").replace('~', delimiter);
+        let mut ids = ROBOT_IDS.to_vec();
+        ids.shuffle(random);
+        ids.truncate(text.matches("{}").count());
+        for id in &ids {
+            text = text.replacen("{}", id, 1);
+        }
+        let found_ids = match plan_revocation(&cluster, &select_text(&text)).await {
+            Ok(plan) => Vec::from_iter(plan.changes.into_iter().map(|change| change.robot_id)),
+            Err(list) => list.list_ids().into_iter().cloned().collect(),
+        };
+        let found_ids = BTreeSet::from_iter(found_ids.iter().map(|id| id.as_str()));
+        assert_eq!(found_ids, BTreeSet::from_iter(ids), "seed {seed}: {text:?}");
+    }
 }
 
 #[tokio::test]
