@@ -50,6 +50,8 @@ pub(crate) struct Transfer {
     current_gateway: Option<usize>,
     /// The gateway that is asked at `retry_at`, even during a silence or a poll delay.
     forced_gateway: Option<usize>,
+    /// Where the search for a gateway that denies the robot continues.
+    next_denied_gateway: usize,
     retry_at: MonotonicTime,
     /// When the next gateway is asked, whatever the current one sends.
     backup_at: MonotonicTime,
@@ -73,6 +75,7 @@ impl Transfer {
             first_gateway,
             forced_gateway: Some(first_gateway),
             current_gateway: None,
+            next_denied_gateway: first_gateway,
             retry_at: now,
             backup_at: MonotonicTime::MAX,
             unanswered_count: 0,
@@ -131,14 +134,12 @@ impl Transfer {
 
     /// Makes a request due at `now`, even during a silence or a poll delay.
     pub(crate) fn force_request(&mut self, now: MonotonicTime, channel: &Channel) {
-        let first = channel.select_first_gateway(now);
-        // A denied robot's syncs take turns at the gateways, because nothing else asks them again.
-        self.forced_gateway = Some(match self.current_gateway {
-            Some(current) if self.sources.get(first).is_some_and(Source::is_denied) => {
-                (current + 1) % self.sources.len()
-            }
-            _ => first,
-        });
+        // The syncs take turns at the gateways that deny the robot, because nothing else asks those again.
+        let (start, count) = (self.next_denied_gateway, self.sources.len());
+        let mut indexes = (start..start + count).map(|index| index % count);
+        let denied = indexes.find(|&index| self.sources[index].is_denied());
+        self.next_denied_gateway = denied.map_or(start, |index| index + 1);
+        self.forced_gateway = Some(denied.unwrap_or_else(|| channel.select_first_gateway(now)));
         self.retry_at = now;
     }
 

@@ -252,6 +252,31 @@ fn revoked_robot_slows_down_until_it_is_reinstated() {
 }
 
 #[test]
+fn reinstated_robot_is_not_held_by_a_gateway_that_is_never_ready() {
+    for faulty_index in 0..2 {
+        let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+        harness.site.change_grants(harness.now, [], [0]);
+        harness.run_for(5000);
+        harness.intercept_replies(move |index, message| {
+            if index == faulty_index {
+                *message = GatewayMessage::Refusal(Refusal {
+                    request_id: message.get_request_id(),
+                    reason: RefusalReason::NotReady,
+                });
+            }
+            Some(0)
+        });
+        harness.run_for(5000);
+        harness.site.change_grants(harness.now, [0], []);
+        let conservative_ms = harness.run_for(3000).conservative_ms;
+        assert!(
+            conservative_ms < 1600,
+            "gateway {faulty_index}: {conservative_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn robot_follows_three_missed_epochs() {
     let (mut harness, _) = Harness::start(CHAIN_LENGTH);
     (0..3).for_each(|_| harness.site.advance_epoch(harness.now));
