@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub use self::clock::{ClockEcho, POSE_AGE_MAX, PairClock, PeerPose, PoseClock, StampedPose};
 use crate::Digest;
 
+/// The number of standard deviations that bound the error of a position.
+pub const GATE_SIGMA_COUNT: f64 = 5.0;
 /// The largest distance of a coordinate from the origin of its map.
 pub const COORDINATE_MAX_M: f64 = 33_000.0;
 /// The largest component of a velocity.
