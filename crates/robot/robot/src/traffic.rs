@@ -164,6 +164,17 @@ impl TrafficControl {
         }
     }
 
+    /// Prefers the next gateway that has a session and is not suspected. It counts no miss.
+    pub(crate) fn rotate_primary(&mut self) {
+        let primary = self.get_primary();
+        let mut others = (primary + 1..self.estimates.len()).chain(0..primary);
+        if let Some(next) =
+            others.find(|index| self.open_gateways.contains(index) && !self.is_suspected(*index))
+        {
+            self.preferred_gateway = next;
+        }
+    }
+
     /// Records a miss that no lost frame explains, such as a stale lease.
     pub(crate) fn record_fault(&mut self, gateway: usize) {
         self.estimates[gateway].miss_count += 1.0;

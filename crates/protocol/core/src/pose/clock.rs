@@ -112,6 +112,11 @@ impl PoseClock {
             .is_some_and(|(time, _)| now <= time + POSE_AGE_MAX)
     }
 
+    /// Returns whether `pose` was dated since the clock last took a new origin.
+    pub fn has_dated(&self, pose: &PeerPose) -> bool {
+        pose.earliest_time >= self.started_at
+    }
+
     /// Stamps the pose for a sync that leaves at `now` or later.
     pub fn stamp_pose(&mut self, now: MonotonicTime) -> Option<StampedPose> {
         self.advance_to(now);

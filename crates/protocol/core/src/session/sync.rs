@@ -49,7 +49,7 @@ use crate::{Epoch, GrantIndex, MonotonicTime, RobotId, SiteId, SiteVersion, Wall
 pub const SYNC_PERIOD_MAX: Duration = Duration::from_secs(1);
 
 /// The period of a robot that sends its pose, unless the site's policy sets another.
-pub const POSE_PERIOD_DEFAULT: Duration = Duration::from_millis(500);
+pub const POSE_PERIOD_DEFAULT: Duration = Duration::from_millis(334);
 /// The longest time for which a gateway holds the reply to a scheduled sync that has a pose.
 pub const REPLY_HOLD_MAX: Duration = Duration::from_millis(40);
 

@@ -13,10 +13,16 @@ use super::{PeerContext, PeerHandle, PeerSet};
 
 /// Outlasts one missed reply at the longest period.
 const INTRODUCTION_LIFETIME: Duration = Duration::from_millis(1500);
+/// What remains of it once the primary gateway has omitted the peer. It ends before the next sync.
+const OMITTED_LIFETIME: Duration = Duration::from_millis(100);
 /// Scheduled syncs deliver the first proof within this time, unless a gateway withholds it.
 const FIRST_PROOF_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Robots of 0.7 m fill half of the floor within 5 m at this count.
 const INTRODUCTION_COUNT_MAX: usize = 128;
+
+/// A gateway may introduce 40 new peers a second, and 160 at once. A dense grid at 4 m/s needs about 5.
+const NEW_INTRODUCTION_COST: Duration = Duration::from_millis(25);
+const NEW_INTRODUCTION_BURST: Duration = Duration::from_secs(4);
 
 impl PeerSet {
     pub(crate) fn iter_located_peers(
@@ -26,14 +32,17 @@ impl PeerSet {
             Some((
                 neighbour.introduction?.handle,
                 &neighbour.robot_id,
-                neighbour.pose.as_ref()?,
+                neighbour
+                    .pose
+                    .as_ref()
+                    .filter(|pose| self.pose_clock.has_dated(pose))?,
             ))
         })
     }
 
     pub(super) fn handle_introductions(
         &mut self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         gateway: usize,
         indexes: &[GrantIndex],
     ) {
@@ -41,18 +50,35 @@ impl PeerSet {
         if !self.pose_clock.has_pose(now) {
             return;
         }
+        if gateway == context.traffic.get_primary() {
+            for introduction in self
+                .neighbours
+                .iter_mut()
+                .filter_map(|neighbour| neighbour.introduction.as_mut())
+            {
+                introduction.expiry = introduction.expiry.min(now + OMITTED_LIFETIME);
+            }
+        }
         let mut count = self
             .neighbours
             .iter()
             .filter(|neighbour| neighbour.introduction.is_some())
             .count();
         for &index in indexes.iter().take(INTRODUCTION_COUNT_MAX) {
-            let Some(robot_id) = self.find_granted_robot(index) else {
+            let robot_id = self.find_granted_robot(index);
+            let known = robot_id
+                .as_ref()
+                .and_then(|robot_id| self.neighbours.find_neighbour(robot_id));
+            let is_new = known.is_none_or(|neighbour| neighbour.introduction.is_none());
+            let limit = &mut self.extra_syncs[gateway].introduction_limit;
+            if is_new && !limit.try_charge_cost(now, NEW_INTRODUCTION_COST, NEW_INTRODUCTION_BURST)
+            {
+                return context.traffic.record_fault(gateway);
+            }
+            let Some(robot_id) = robot_id else {
                 self.extra_syncs[gateway].push_lookup(index, Some(now));
                 continue;
             };
-            let known = self.neighbours.find_neighbour(&robot_id);
-            let is_new = known.is_none_or(|neighbour| neighbour.introduction.is_none());
             if is_new && (count == INTRODUCTION_COUNT_MAX || robot_id == self.identity.robot_id) {
                 continue;
             }

@@ -38,6 +38,8 @@ pub(super) struct ExtraSync {
     /// The end of the spacing after the previous sync.
     not_before: MonotonicTime,
     items: Vec<SyncItem>,
+    /// Bounds the traffic that the gateway's introductions can cause.
+    pub(super) introduction_limit: qlease_core::rate_limit::TokenBucket,
 }
 
 impl ExtraSync {

@@ -52,6 +52,12 @@ impl Robot {
         self.peers.pose_clock.set_pose(now, sample_time, pose);
     }
 
+    /// Sends the next syncs to another gateway. The application calls it while a detection stays
+    /// unmatched, which is the only sign of a gateway that withholds introductions or poses.
+    pub fn try_next_gateway(&mut self, now: MonotonicTime) {
+        self.borrow_peers(now).1.traffic.rotate_primary();
+    }
+
     /// Iterates over the introduced peers that have proved a pose (P6). Each handle works like a
     /// contact's until the introductions end, whatever contacts the application opens or ends.
     pub fn iter_located_peers(&self) -> impl Iterator<Item = (PeerHandle, &RobotId, &PeerPose)> {

@@ -17,15 +17,17 @@ use qlease_core::{GrantIndex, MonotonicTime};
 use smallvec::SmallVec;
 
 /// The most robots that one search names, nearest first.
-const INTRODUCTION_COUNT_MAX: usize = 48;
+const INTRODUCTION_COUNT_MAX: usize = 96;
 
 const CELL_SIZE_M: f32 = 8.0;
 /// How far a path extends beyond its report: a period, a lost sync, and the longest horizon.
 const PATH_DURATION: Duration = Duration::from_secs(3);
 /// A faster robot is treated as having this speed, which bounds the cells of its path.
 const SPEED_MAX_M_S: f32 = 8.0;
-/// What is added to a robot's neighbour radius, for its turns and its acceleration.
-const RADIUS_MARGIN_M: f32 = 2.0;
+/// What is added to a robot's neighbour radius, for two robots' turns and acceleration until the horizon.
+const RADIUS_MARGIN_M: f32 = 3.0;
+/// The same for the shorter horizon within which a robot needs every pose of a peer.
+const IMMINENT_MARGIN_M: f32 = 1.0;
 /// The most paths in a cell, eight for each square metre. Robots that all report one position exceed it.
 const CELL_PATH_COUNT_MAX: usize = 512;
 /// The most paths that one search examines.
@@ -153,17 +155,18 @@ impl PathGrid {
         }
     }
 
-    /// Finds the robots that come near `own` from `now` for `horizon`, in index order.
+    /// Finds the robots that come near `own` from `now` for `horizon`, in index order, and says of each
+    /// whether it can do so within `imminent_horizon`.
     pub(super) fn find_near_robots(
         &self,
         now: MonotonicTime,
         own: &Path,
-        horizon: Duration,
-    ) -> Vec<GrantIndex> {
+        [horizon, imminent_horizon]: [Duration; 2],
+    ) -> Vec<(GrantIndex, bool)> {
         let horizon = horizon.min(PATH_DURATION);
         let ranges = own.find_cells(now, now + horizon, own.radius_m.max(CELL_SIZE_M));
         let first_cell = ranges.clone().map(|range| *range.start());
-        let mut near = SmallVec::<[(f32, GrantIndex); 64]>::new();
+        let mut near = SmallVec::<[(f32, GrantIndex, bool); 64]>::new();
         let mut examined_count = 0;
         for key in iter_cells(own.map_id, ranges) {
             let shard = self.select_shard(&key).lock();
@@ -178,8 +181,16 @@ impl PathGrid {
                     continue;
                 }
                 let approach_m2 = own.compute_approach_m2(path, now, horizon.as_secs_f32());
-                if approach_m2 <= own.radius_m.max(path.radius_m).powi(2) {
-                    near.push((approach_m2, path.robot));
+                let radius_m = own.radius_m.max(path.radius_m);
+                if approach_m2 <= radius_m.powi(2) {
+                    let approach_m2 =
+                        own.compute_approach_m2(path, now, imminent_horizon.as_secs_f32());
+                    let imminent_radius_m = radius_m - RADIUS_MARGIN_M + IMMINENT_MARGIN_M;
+                    near.push((
+                        approach_m2,
+                        path.robot,
+                        approach_m2 <= imminent_radius_m.powi(2),
+                    ));
                 }
             }
             if examined_count >= EXAMINED_COUNT_MAX {
@@ -192,9 +203,12 @@ impl PathGrid {
             });
             near.truncate(INTRODUCTION_COUNT_MAX);
         }
-        let mut robots = Vec::from_iter(near.into_iter().map(|(_, robot)| robot));
+        let mut robots = Vec::from_iter(
+            near.into_iter()
+                .map(|(_, robot, is_imminent)| (robot, is_imminent)),
+        );
         robots.sort_unstable();
-        robots.dedup();
+        robots.dedup_by_key(|(robot, _)| *robot);
         robots
     }
 
@@ -258,7 +272,11 @@ mod tests {
             };
             let near = paths.iter().flatten().filter(is_near);
             let expected = Vec::from_iter(near.map(|path| path.robot));
-            assert_eq!(grid.find_near_robots(now, &own, HORIZON), expected);
+            let found = grid.find_near_robots(now, &own, [HORIZON; 2]);
+            assert_eq!(
+                Vec::from_iter(found.into_iter().map(|(robot, _)| robot)),
+                expected
+            );
             introduction_count += expected.len();
         }
         assert!(introduction_count > 10_000, "{introduction_count}");
@@ -278,8 +296,11 @@ mod tests {
         for index in 0..5000 {
             grid.replace_path(&mut None, Some(create_path(index)));
         }
-        let search = |now| grid.find_near_robots(now, &create_path(0), Duration::MAX);
-        assert_eq!(search(START), Vec::from_iter((1..=48).map(GrantIndex)));
+        let search = |now| grid.find_near_robots(now, &create_path(0), [Duration::MAX, HORIZON]);
+        assert_eq!(
+            search(START),
+            Vec::from_iter((1..=96).map(|index| (GrantIndex(index), true)))
+        );
         assert_eq!(search(START + PATH_DURATION), []);
         let shard = grid.select_shard(&(0, [0, 0])).lock();
         assert_eq!(shard[&(0, [0, 0])].len(), CELL_PATH_COUNT_MAX);

@@ -57,6 +57,8 @@ pub(super) struct Link {
     pub(super) needs_id: bool,
     /// Whether a held reply waits for the peer's pose.
     pub(super) is_pose_expected: bool,
+    /// Whether the reply that is being written omits the stored proof.
+    pub(super) is_deferred: bool,
     /// Whether the peer's grant has a version that its version byte does not identify.
     pub(super) has_ambiguous_version: bool,
     /// The peer's session, once the robot has sent it a proof.

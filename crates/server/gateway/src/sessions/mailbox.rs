@@ -62,7 +62,8 @@ pub(super) struct PendingReply {
     pub(super) deadline: MonotonicTime,
     /// Whether it has every proof that this gateway has not delivered.
     pub(super) has_inbox: bool,
-    pub(super) introductions: Vec<GrantIndex>,
+    /// Each peer, and whether it can be near before the next reply.
+    pub(super) introductions: Vec<(GrantIndex, bool)>,
     /// The schedule, and the summary or the refusal.
     pub(super) last_items: Vec<DeliveryItem>,
     /// How long a pose that misses the reply is still pushed.
@@ -324,8 +325,9 @@ impl Mailbox {
         mut reply: PendingReply,
         period: Duration,
     ) {
-        for &peer in &reply.introductions {
-            if let Some(link) = self.links.find_link(peer)
+        for &(peer, is_imminent) in &reply.introductions {
+            if is_imminent
+                && let Some(link) = self.links.find_link(peer)
                 && link.get_proof(now, period / 2).is_none()
                 && (link.get_proof(now, period * 5 / 2)).is_some_and(|proof| proof.pose.is_some())
             {

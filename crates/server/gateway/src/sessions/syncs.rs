@@ -29,7 +29,9 @@ const POSE_COST: Duration = Duration::from_millis(20);
 
 /// A first proof has no clock echo, so a peer is introduced this many periods and this long ahead.
 const HORIZON_PERIOD_COUNT: u32 = 3;
-const HORIZON_MARGIN: Duration = Duration::from_millis(200);
+const HORIZON_MARGIN: Duration = Duration::from_millis(400);
+/// A peer that can be near within a period and this time gets every pose delivered.
+const IMMINENT_HORIZON_MARGIN: Duration = Duration::from_millis(170);
 
 /// Closer syncs of a robot count as one for the site's outages.
 const SYNC_SPACING_MIN: Duration = Duration::from_millis(150);
@@ -220,7 +222,8 @@ impl SessionTable {
         let period = compute_pose_period(context.catalog);
         if let Some(path) = session.path.as_ref().filter(|_| has_pose) {
             let horizon = HORIZON_PERIOD_COUNT * period + HORIZON_MARGIN;
-            reply.introductions = self.paths.find_near_robots(now, path, horizon);
+            let horizons = [horizon, period + IMMINENT_HORIZON_MARGIN];
+            reply.introductions = self.paths.find_near_robots(now, path, horizons);
             if !is_retry {
                 let send_time = session
                     .send_time_filter

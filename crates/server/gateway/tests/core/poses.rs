@@ -70,6 +70,26 @@ fn reply_waits_up_to_40_ms_for_a_neighbours_pose_and_a_later_one_is_pushed() {
 }
 
 #[test]
+fn distant_peers_pose_is_delivered_every_fifth_period_and_at_once_when_it_approaches() {
+    let mut fleet = ScriptedFleet::with_primary(2);
+    let delivered_rounds = (0..9).filter(|&round| {
+        send_pose(
+            &mut fleet,
+            1,
+            [7.0, if round < 8 { 0.0 } else { -3.0 }],
+            &[0],
+        );
+        send_pose(&mut fleet, 0, [0.0; 2], &[1]);
+        let deliveries = fleet.take_deliveries(333).into_iter();
+        let mut items = deliveries
+            .filter(|(robot, _)| *robot == 0)
+            .flat_map(|(_, delivery)| delivery.items);
+        items.any(|item| matches!(item, DeliveryItem::Proof(_)))
+    });
+    assert_eq!(Vec::from_iter(delivered_rounds), [0, 5, 8]);
+}
+
+#[test]
 fn two_gateways_shift_robots_to_the_same_instant() {
     let send_times_ms = [(1, 60), (2, 137), (1, 300)].map(|(seed, phase_ms)| {
         let mut fleet = ScriptedFleet::with_seed(1, seed);
@@ -80,7 +100,8 @@ fn two_gateways_shift_robots_to_the_same_instant() {
             panic!("expected a schedule, got {delivery:?}");
         };
         assert!(schedule.shift_ms < 0);
-        (phase_ms + 500 - u64::from(schedule.shift_ms.unsigned_abs())) % 496
+        // The period is 333.3 ms, so the instants are 330.7 ms apart.
+        (phase_ms + 333 - u64::from(schedule.shift_ms.unsigned_abs())) % 331
     });
     assert_eq!(send_times_ms, [send_times_ms[0]; 3]);
 }

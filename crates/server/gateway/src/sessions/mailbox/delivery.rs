@@ -17,6 +17,10 @@ const ECHO_AGE_MAX: Duration = Duration::from_millis(1500);
 /// How often a grant of an ambiguous version goes with its robot's proofs, in case it was lost.
 const GRANT_REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 
+/// The least time between the delivered poses of an introduced peer that cannot be near before the next
+/// reply. They only keep the clock bounds and the trust fresh, so that its next pose is usable at once.
+const DISTANT_POSE_INTERVAL: Duration = Duration::from_millis(1500);
+
 /// Fills datagrams with items.
 struct DeliveryWriter<'a, F> {
     now: MonotonicTime,
@@ -45,8 +49,12 @@ impl Mailbox {
             let age = now.saturating_duration_since(arrival_time);
             (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
         });
-        for &peer in &reply.introductions {
+        for &(peer, is_imminent) in &reply.introductions {
             self.offer_grant(now, peer);
+            if !is_imminent && let Some(link) = self.links.find_link(peer) {
+                link.is_deferred =
+                    now + KEY_PROOF_LIFETIME < link.trusted_until + DISTANT_POSE_INTERVAL;
+            }
         }
         (self.push_deadline, self.last_send_time) = (None, now);
         self.keys_in_transit.retain_mut(|(_, seen_at)| {
@@ -75,6 +83,7 @@ impl Mailbox {
         }
         for (peer, link) in self.links.iter_links() {
             writer.write_proof(peer, link);
+            link.is_deferred = false;
             if reply.has_inbox && std::mem::take(&mut link.is_pose_expected) {
                 self.missing_pose_count -= 1;
                 link.awaited_until = link.awaited_until.max(now + reply.late_pose_duration);
@@ -87,7 +96,8 @@ impl Mailbox {
             });
         }
         if !reply.introductions.is_empty() {
-            writer.write_item(&DeliveryItem::Introductions(reply.introductions));
+            let peers = reply.introductions.iter().map(|(peer, _)| *peer);
+            writer.write_item(&DeliveryItem::Introductions(peers.collect()));
         }
         reply
             .last_items
@@ -102,7 +112,7 @@ impl Mailbox {
 impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
     fn is_proof_due(&self, link: &Link) -> bool {
         let is_selected = link.proof_state == ProofState::Urgent
-            || self.has_inbox && link.proof_state == ProofState::Stored;
+            || self.has_inbox && link.proof_state == ProofState::Stored && !link.is_deferred;
         is_selected && link.get_proof(self.now, KEY_PROOF_LIFETIME).is_some()
     }
 
