@@ -6,7 +6,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from itertools import count
@@ -136,6 +136,14 @@ class Workspace(ExitStack):
         client = wait_until(connect_client)
         wait_until(lambda: client.get_motion().is_normal)
         return Agent(robot_id, socket_path, program, client)
+
+
+def check_scan(
+    agent: Agent, x: float, detections: Sequence[qlease.Detection] = (), y: float = 0
+) -> qlease.DetectionResult:
+    """Check a scan that a robot at rest in zone 0 takes now."""
+    pose = qlease.Pose("floor-1", x, y, yaw=0, vx=0, vy=0, sigma_m=0.03)
+    return agent.client.check_detections(pose, detections, int(read_boot_time() * 1e6), "zone-0")
 
 
 def establish_trust(first: Agent, second: Agent) -> None:

@@ -19,8 +19,29 @@
 // The size of a message authenticator in bytes.
 #define QLEASE_AUTHENTICATOR_SIZE 24
 
+// The most detections in one check.
+#define QLEASE_DETECTION_COUNT_MAX 256
+
+// A robot, or an object that may be one.
+#define QLEASE_CLASS_ROBOT 0
+
+// A person.
+#define QLEASE_CLASS_PERSON 1
+
+// A vehicle that is not expected to hold a lease, such as a manned forklift.
+#define QLEASE_CLASS_VEHICLE 2
+
+// Anything else, such as a pallet.
+#define QLEASE_CLASS_OTHER 3
+
 // The size of a challenge's nonce in bytes.
 #define QLEASE_NONCE_SIZE 32
+
+// The size of a robot's public key in bytes.
+#define QLEASE_PUBLIC_KEY_SIZE 800
+
+// The size of a holder challenge's message in bytes.
+#define QLEASE_HOLDER_MESSAGE_SIZE 768
 
 // The size of the longest robot ID with its terminating NUL.
 #define QLEASE_ROBOT_ID_CAPACITY 65
@@ -51,6 +72,9 @@ typedef struct QleaseChallenge QleaseChallenge;
 // A client of one agent. It owns a thread, which reconnects after a restart of the agent.
 typedef struct QleaseClient QleaseClient;
 
+// A holder challenge in progress, for one thread at a time.
+typedef struct QleaseHolderChallenge QleaseHolderChallenge;
+
 // Verifies the leases of one site without an agent or a network.
 typedef struct QleaseVerifier QleaseVerifier;
 
@@ -76,6 +100,66 @@ typedef struct QleaseVerdict {
   const char *reason;
 } QleaseVerdict;
 
+// Where the centre of the robot's footprint was at a scan, in the frame of `map` and in SI units.
+typedef struct QleasePose {
+  // The name of the coordinate frame, which all robots on one floor share.
+  const char *map;
+  // The time of the scan.
+  uint64_t time_us;
+  // The position.
+  double x;
+  // The position.
+  double y;
+  // The angle from the map's x axis to the robot's, counterclockwise.
+  double yaw;
+  // The velocity in the map's frame.
+  double vx;
+  // The velocity in the map's frame.
+  double vy;
+  // The standard deviation of `x` and `y`.
+  double sigma_m;
+  // The standard deviation of `yaw`, if it exceeds the agent's setting. Otherwise 0.
+  double yaw_sigma_rad;
+  // The standard deviation of `vx` and `vy`, if it exceeds the agent's setting. Otherwise 0.
+  double velocity_sigma_m_s;
+} QleasePose;
+
+// The centre of one detected object in the robot's frame, in metres.
+typedef struct QleaseDetection {
+  // Forward.
+  double x;
+  // To the left.
+  double y;
+  // The standard deviation of `x` and `y`.
+  double sigma_m;
+  // One of the `QLEASE_CLASS_` values.
+  uint32_t object_class;
+} QleaseDetection;
+
+// What one detection is.
+typedef struct QleaseMatch {
+  // A static string: why it is not trusted, or empty if it is.
+  const char *reason;
+  // Whether it is a trusted robot.
+  bool is_trusted;
+  // Whether it is a cause of the limit.
+  bool is_limiting;
+  // The NUL-terminated ID of the robot whose authenticated position it matches, or empty.
+  char robot_id[QLEASE_ROBOT_ID_CAPACITY];
+} QleaseMatch;
+
+// How fast the robot may move in one zone, beside one set of neighbours.
+typedef struct QleaseSurroundings {
+  // Infinity or the conservative speed. It is never zero.
+  double speed_limit_m_s;
+  // The first deadline of the lease and the trusted neighbours. Zero in conservative mode.
+  uint64_t valid_until_us;
+  // The number of untrusted neighbours. A repeated ID counts once, and a detection only if it limits.
+  size_t untrusted_count;
+  // A static string: why the limit applies even without a neighbour, or empty.
+  const char *reason;
+} QleaseSurroundings;
+
 // What the equipment sends to the requester.
 typedef struct QleaseNonce {
   // Random bytes.
@@ -88,25 +172,29 @@ typedef struct QleaseResponse {
   uint8_t bytes[QLEASE_AUTHENTICATOR_SIZE];
 } QleaseResponse;
 
-// A neighbour beside which the robot keeps to the conservative speed.
-typedef struct QleaseUntrustedNeighbour {
-  // Its first index in `neighbours`.
-  size_t index;
-  // A static string: why it is untrusted.
-  const char *reason;
-} QleaseUntrustedNeighbour;
+// What the robot presents first.
+typedef struct QleasePublicKey {
+  // An ML-KEM-512 key.
+  uint8_t bytes[QLEASE_PUBLIC_KEY_SIZE];
+} QleasePublicKey;
 
-// How fast the robot may move in one zone, beside one set of neighbours.
-typedef struct QleaseSurroundings {
-  // Infinity or the conservative speed. It is never zero.
-  double speed_limit_m_s;
-  // The first deadline of the lease and the trusted neighbours. Zero in conservative mode.
-  uint64_t valid_until_us;
-  // The number of untrusted neighbours. A repeated ID counts once.
-  size_t untrusted_count;
-  // A static string: why the limit applies even without a neighbour, or empty.
-  const char *reason;
-} QleaseSurroundings;
+// What the equipment sends back.
+typedef struct QleaseHolderMessage {
+  // An encapsulation to that key.
+  uint8_t bytes[QLEASE_HOLDER_MESSAGE_SIZE];
+} QleaseHolderMessage;
+
+// The circle in which the centre of an admitted robot must be, with its error bound.
+typedef struct QleaseDoor {
+  // The name of the coordinate frame.
+  const char *map;
+  // In metres.
+  double x;
+  // In metres.
+  double y;
+  // Less than the separation of two robots.
+  double radius_m;
+} QleaseDoor;
 
 // A verified lease.
 typedef struct QleaseAdmission {
@@ -115,6 +203,14 @@ typedef struct QleaseAdmission {
   // The NUL-terminated ID of the admitted robot.
   char robot_id[QLEASE_ROBOT_ID_CAPACITY];
 } QleaseAdmission;
+
+// A neighbour beside which the robot keeps to the conservative speed.
+typedef struct QleaseUntrustedNeighbour {
+  // Its first index in `neighbours`.
+  size_t index;
+  // A static string: why it is untrusted.
+  const char *reason;
+} QleaseUntrustedNeighbour;
 
 #ifdef __cplusplus
 extern "C" {
@@ -175,6 +271,20 @@ enum QleaseStatus qlease_export_lease(const struct QleaseClient *client,
                                       size_t lease_capacity,
                                       size_t *lease_size);
 
+// Stores in `*surroundings` how fast the robot may move beside the `detections` of the scan that was
+// taken from `pose`. If `zone` is null, the site's map gives the zones. It never waits for
+// the agent, which sends `pose` to nearby robots.
+//
+// Unless `matches` is null, it has room for `detection_count` elements, and receives what each detection
+// is. An empty array may be null. On failure, the limit is the conservative speed, and `matches` is void.
+enum QleaseStatus qlease_check_detections(const struct QleaseClient *client,
+                                          const char *zone,
+                                          const struct QleasePose *pose,
+                                          const struct QleaseDetection *detections,
+                                          size_t detection_count,
+                                          struct QleaseMatch *matches,
+                                          struct QleaseSurroundings *surroundings);
+
 // On the equipment: challenges whoever claims to be `robot_id`. Fails, and stores null in
 // `*challenge`, unless that robot becomes trusted in the zone called `zone` within 3 s.
 enum QleaseStatus qlease_challenge_robot(const struct QleaseClient *client,
@@ -197,6 +307,37 @@ enum QleaseStatus qlease_verify_response(struct QleaseChallenge *challenge,
 
 // Frees `challenge`. Null is ignored.
 void qlease_free_challenge(struct QleaseChallenge *challenge);
+
+// On the robot: stores its public key in `*public_key`.
+enum QleaseStatus qlease_export_public_key(const struct QleaseClient *client,
+                                           struct QleasePublicKey *public_key);
+
+// On the equipment: challenges whoever presents `public_key`. Stores null in `*challenge` on failure.
+enum QleaseStatus qlease_challenge_holder(const struct QleaseVerifier *verifier,
+                                          const struct QleasePublicKey *public_key,
+                                          struct QleaseHolderChallenge **challenge,
+                                          struct QleaseHolderMessage *message);
+
+// On the robot: writes the response to `message`, and stores its size in `*size`, also if `capacity`
+// is too small. 64 KiB suffice with seven replicas.
+enum QleaseStatus qlease_answer_holder_challenge(const struct QleaseClient *client,
+                                                 const struct QleaseHolderMessage *message,
+                                                 uint8_t *response,
+                                                 size_t capacity,
+                                                 size_t *size);
+
+// Succeeds only if `response` comes from a robot that is admitted to `zone` now and was at `door`, and
+// stores that robot in `*admission`. If `door` is null, a relayed challenge passes. A challenge accepts
+// one attempt.
+enum QleaseStatus qlease_verify_holder(struct QleaseHolderChallenge *challenge,
+                                       const uint8_t *response,
+                                       size_t response_size,
+                                       uint16_t zone,
+                                       const struct QleaseDoor *door,
+                                       struct QleaseAdmission *admission);
+
+// Frees `challenge`. Null is ignored.
+void qlease_free_holder_challenge(struct QleaseHolderChallenge *challenge);
 
 // Returns the message of this thread's last failed call. It is valid until the next one fails.
 const char *qlease_get_last_error(void);

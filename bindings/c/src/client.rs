@@ -20,7 +20,7 @@ pub const QLEASE_AUTHENTICATOR_SIZE: usize = 24;
 
 const _: () = assert!(QLEASE_AUTHENTICATOR_SIZE == MessageAuthenticator::SIZE);
 
-/// A client of one agent. It owns a thread, which reconnects after a restart of the agent.
+/// A client of one agent. It owns two threads, and reconnects after a restart of the agent.
 pub struct QleaseClient(pub(crate) AgentClient);
 
 /// How fast the robot may move.

@@ -14,14 +14,18 @@
 
 mod arguments;
 mod client;
+mod detections;
 mod entry;
+mod holder;
 mod reason;
 mod status;
 mod surroundings;
 mod verifier;
 
 pub use client::*;
+pub use detections::*;
 pub use entry::*;
+pub use holder::*;
 pub use status::*;
 pub use surroundings::*;
 pub use verifier::*;

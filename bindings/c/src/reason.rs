@@ -38,6 +38,9 @@ pub(crate) fn get_limit_reason_name(reason: LimitReason) -> &'static CStr {
     match reason {
         LimitReason::ZoneNotAdmitted => c"zone_not_admitted",
         LimitReason::ZoneNamesUnavailable => c"zone_names_unavailable",
+        LimitReason::StaleScan => c"stale_scan",
+        LimitReason::MapUnavailable => c"map_unavailable",
+        LimitReason::OutsideZones => c"outside_zones",
         LimitReason::Motion(reason) => get_motion_reason_name(reason),
     }
 }
@@ -47,6 +50,11 @@ pub(crate) fn get_neighbour_reason_name(reason: NeighbourReason) -> &'static CSt
         NeighbourReason::Unidentified => c"unidentified",
         NeighbourReason::OwnId => c"own_id",
         NeighbourReason::ZoneNamesUnavailable => c"zone_names_unavailable",
+        NeighbourReason::Unmatched => c"unmatched",
+        NeighbourReason::Distant => c"distant",
+        NeighbourReason::NotARobot => c"not_a_robot",
+        NeighbourReason::StaleScan => c"stale_scan",
+        NeighbourReason::ZoneUnknown => c"zone_unknown",
         NeighbourReason::Verdict(reason) => get_distrust_name(reason),
     }
 }

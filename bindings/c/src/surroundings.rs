@@ -18,10 +18,25 @@ pub struct QleaseSurroundings {
     pub speed_limit_m_s: f64,
     /// The first deadline of the lease and the trusted neighbours. Zero in conservative mode.
     pub valid_until_us: u64,
-    /// The number of untrusted neighbours. A repeated ID counts once.
+    /// The number of untrusted neighbours. A repeated ID counts once, and a detection only if it limits.
     pub untrusted_count: usize,
     /// A static string: why the limit applies even without a neighbour, or empty.
     pub reason: *const c_char,
+}
+
+impl QleaseSurroundings {
+    /// Creates the result of a failed call.
+    pub(crate) fn create_failed(client: Option<&QleaseClient>) -> Self {
+        Self {
+            speed_limit_m_s: client.map_or_else(
+                || RobotSettings::default().conservative_speed_m_s,
+                |client| client.0.get_conservative_speed_m_s(),
+            ),
+            valid_until_us: 0,
+            untrusted_count: 0,
+            reason: c"invalid_request".as_ptr(),
+        }
+    }
 }
 
 /// A neighbour beside which the robot keeps to the conservative speed.
@@ -52,15 +67,8 @@ pub unsafe extern "C" fn qlease_check_surroundings(
     surroundings: Option<&mut MaybeUninit<QleaseSurroundings>>,
 ) -> QleaseStatus {
     let status = run_call(|| {
-        let output = require_pointer(surroundings, "surroundings")?.write(QleaseSurroundings {
-            speed_limit_m_s: client.map_or_else(
-                || RobotSettings::default().conservative_speed_m_s,
-                |client| client.0.get_conservative_speed_m_s(),
-            ),
-            valid_until_us: 0,
-            untrusted_count: 0,
-            reason: c"invalid_request".as_ptr(),
-        });
+        let output = require_pointer(surroundings, "surroundings")?
+            .write(QleaseSurroundings::create_failed(client));
         // SAFETY: the crate's contract.
         let (zone, neighbours, approaching) = unsafe {
             (
@@ -103,8 +111,13 @@ pub unsafe extern "C" fn qlease_check_surroundings(
         };
         Ok(())
     });
-    if let Some(client) = client.filter(|_| !matches!(status, QleaseStatus::Ok)) {
-        // Text that is not UTF-8 fails before the check. An empty zone name makes the agent report it.
+    report_failure(client, status)
+}
+
+/// Makes the agent report a failed check, with an empty zone name. Text that is not UTF-8 fails before
+/// the library's own check.
+pub(crate) fn report_failure(client: Option<&QleaseClient>, status: QleaseStatus) -> QleaseStatus {
+    if let Some(client) = client.filter(|_| status != QleaseStatus::Ok) {
         client.0.check_surroundings("", &[], &[]).ok();
     }
     status

@@ -17,7 +17,7 @@ pub const QLEASE_ROBOT_ID_CAPACITY: usize = 65;
 const _: () = assert!(QLEASE_ROBOT_ID_CAPACITY == RobotId::LENGTH_MAX + 1);
 
 /// Verifies the leases of one site without an agent or a network.
-pub struct QleaseVerifier(LeaseVerifier);
+pub struct QleaseVerifier(pub(crate) LeaseVerifier);
 
 /// A verified lease.
 #[repr(C)]
@@ -81,13 +81,19 @@ pub unsafe extern "C" fn qlease_verify_lease(
             .verify_lease(lease, ZoneId(zone))
             .map_err(|error| record_error(QleaseStatus::Rejected, error))?;
         admission.valid_until_us = lease.valid_until.as_micros();
-        for (output, byte) in admission
-            .robot_id
-            .iter_mut()
-            .zip(lease.grant.robot.as_str().bytes())
-        {
-            *output = byte as c_char;
-        }
+        admission.robot_id = convert_robot_id(Some(&lease.grant.robot));
         Ok(())
     })
+}
+
+/// Returns `robot_id` with its terminating NUL, or an empty string.
+pub(crate) fn convert_robot_id(robot_id: Option<&RobotId>) -> [c_char; QLEASE_ROBOT_ID_CAPACITY] {
+    let mut text = [0; QLEASE_ROBOT_ID_CAPACITY];
+    for (output, byte) in text
+        .iter_mut()
+        .zip(robot_id.map_or("", RobotId::as_str).bytes())
+    {
+        *output = byte as c_char;
+    }
+    text
 }

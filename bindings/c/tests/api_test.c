@@ -80,6 +80,53 @@ static void test_surroundings(QleaseClient *client, const char *own_id, const ch
   ASSERT_STATUS(INVALID_ARGUMENT, qlease_check_surroundings(client, "zone-0", NULL, 0, NULL, 0, NULL, NULL));
 }
 
+static void test_detections(QleaseClient *client, QleaseClient *peer, const char *peer_id) {
+  QleasePose pose = {.map = "floor-1", .sigma_m = 0.03}, peer_pose = {.map = "floor-1", .x = 2, .sigma_m = 0.03};
+  QleaseDetection detections[] = {{2, 0, 0.04, QLEASE_CLASS_ROBOT}, {1, 1, 0.1, QLEASE_CLASS_PERSON}, {0, 2, 0.04, 0}};
+  QleaseMatch matches[3] = {0};
+  QleaseSurroundings result;
+  for (int attempt = 0; attempt < 3000 && !matches[0].is_trusted; attempt++, usleep(10000)) {
+    pose.time_us = peer_pose.time_us = qlease_read_time_us();
+    ASSERT_STATUS(OK, qlease_check_detections(peer, "zone-0", &peer_pose, NULL, 0, NULL, &result));
+    ASSERT_STATUS(OK, qlease_check_detections(client, "zone-0", &pose, detections, 3, matches, &result));
+  }
+  ASSERT(strcmp(matches[0].robot_id, peer_id) == 0 && result.speed_limit_m_s == 0.3 && result.untrusted_count == 1);
+  ASSERT(strcmp(matches[1].reason, "not_a_robot") == 0 && strcmp(matches[2].reason, "unmatched") == 0);
+  ASSERT(!matches[1].is_limiting && matches[2].is_limiting);
+
+#define ASSERT_SCAN_REFUSED(expected_text, ...)                                            \
+  result.speed_limit_m_s = INFINITY;                                                       \
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_check_detections(__VA_ARGS__, matches, &result)); \
+  ASSERT(result.speed_limit_m_s == 0.3 && !matches[0].is_trusted && strstr(qlease_get_last_error(), expected_text))
+  ASSERT_SCAN_REFUSED("pose", client, "zone-0", NULL, detections, 3);
+  ASSERT_SCAN_REFUSED("client", NULL, "zone-0", &pose, detections, 3);
+  ASSERT_SCAN_REFUSED("detections", client, "zone-0", &pose, detections, SIZE_MAX);
+  detections[2].object_class = 4;
+  ASSERT_SCAN_REFUSED("object_class", client, "zone-0", &pose, detections, 3);
+  pose.vx = NAN;
+  ASSERT_SCAN_REFUSED("pose.vx", client, NULL, &pose, detections, 2);
+}
+
+static void test_holder(QleaseClient *robot, const char *robot_id, const QleaseVerifier *verifier) {
+  QleasePublicKey public_key;
+  QleaseHolderChallenge *challenge;
+  QleaseHolderMessage message;
+  QleaseAdmission admission;
+  static uint8_t response[65536];
+  size_t size;
+  const QleaseDoor distant_door = {"floor-1", 90, 0, 0.5}, *doors[] = {&distant_door, NULL};
+  ASSERT_STATUS(OK, qlease_export_public_key(robot, &public_key));
+  ASSERT_STATUS(INVALID_ARGUMENT, qlease_challenge_holder(verifier, NULL, &challenge, &message));
+  for (int index = 0; index < 2; index++) {
+    ASSERT_STATUS(OK, qlease_challenge_holder(verifier, &public_key, &challenge, &message));
+    ASSERT_STATUS(OK, qlease_answer_holder_challenge(robot, &message, response, sizeof response, &size));
+    QleaseStatus status = qlease_verify_holder(challenge, response, size, 0, doors[index], &admission);
+    ASSERT(status == (doors[index] ? QLEASE_STATUS_REJECTED : QLEASE_STATUS_OK));
+    ASSERT(strcmp(admission.robot_id, doors[index] ? "" : robot_id) == 0);
+    qlease_free_holder_challenge(challenge);
+  }
+}
+
 static void test_messages(QleaseClient *sender, const char *sender_id, QleaseClient *receiver, const char *receiver_id) {
   const uint8_t payload[4] = {1, 2, 3, 4};
   uint8_t tag[QLEASE_AUTHENTICATOR_SIZE];
@@ -139,6 +186,7 @@ static void test_leases(QleaseClient *client, const char *robot_id, const char *
   ASSERT_STATUS(INVALID_ARGUMENT, qlease_verify_lease(NULL, lease, size, 0, &admission));
   ASSERT_STATUS(INVALID_ARGUMENT, qlease_verify_lease(verifier, NULL, size, 0, &admission));
   ASSERT_STATUS(INVALID_ARGUMENT, qlease_verify_lease(verifier, lease, size, 0, NULL));
+  test_holder(client, robot_id, verifier);
   qlease_free_verifier(verifier);
 }
 
@@ -152,6 +200,7 @@ int main(int argc, char **argv) {
   test_invalid_arguments(sender);
   test_surroundings(sender, argv[2], argv[4]);
   test_messages(sender, argv[2], receiver, argv[4]);
+  test_detections(sender, receiver, argv[4]);
   test_entry(sender, argv[2], receiver, argv[4]);
   test_leases(sender, argv[2], argv[5], argv[6]);
   ASSERT_STATUS(OK, qlease_end_contact(sender, argv[4]));

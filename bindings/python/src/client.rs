@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use qlease_agent::AgentClient;
-use qlease_core::{RobotId, ZoneId};
+use qlease_core::{MonotonicTime, RobotId, ZoneId};
 use qlease_robot::peer::MessageAuthenticator;
 
+use crate::detections::{Detection, DetectionResult, Pose};
 use crate::entry::{Challenge, convert_to_array};
 use crate::errors::{convert_client_error, reject_argument};
 use crate::results::{Motion, Verdict};
@@ -26,6 +27,27 @@ impl Client {
         python
             .detach(|| AgentClient::connect(socket_path))
             .map(Self)
+            .map_err(convert_client_error)
+    }
+
+    /// Return how fast the robot may move beside the `detections` of the scan that was taken from
+    /// `pose` at `time_us` on CLOCK_BOOTTIME. Without `zone`, the site's map gives the zones. It never
+    /// waits for the agent, which sends `pose` to nearby robots.
+    ///
+    /// An unknown zone, a value that is not finite or over 256 detections raise ValueError; apply
+    /// `conservative_speed_m_s` then.
+    #[pyo3(signature = (pose, detections, time_us, zone=None))]
+    fn check_detections(
+        &self,
+        pose: &Pose,
+        detections: Vec<PyRef<'_, Detection>>,
+        time_us: u64,
+        zone: Option<&str>,
+    ) -> PyResult<DetectionResult> {
+        let detections = Vec::from_iter(detections.iter().map(|detection| detection.0));
+        self.0
+            .check_detections(&pose.0, &detections, MonotonicTime(time_us), zone)
+            .map(DetectionResult)
             .map_err(convert_client_error)
     }
 
@@ -159,6 +181,21 @@ impl Client {
         let nonce = convert_to_array(nonce, "nonce")?;
         let response = python.detach(|| self.0.answer_challenge(&equipment_id, &nonce));
         Ok(response.map_err(convert_client_error)?.0)
+    }
+
+    /// Return the robot's public key, to present to equipment without a network.
+    fn export_public_key(&self, python: Python<'_>) -> PyResult<Vec<u8>> {
+        let public_key = python.detach(|| self.0.export_public_key());
+        Ok(public_key.map_err(convert_client_error)?.into())
+    }
+
+    /// Return the response to that equipment's `message`. It has the pose of a call of
+    /// `check_detections` in the last 300 ms.
+    fn answer_holder_challenge(&self, python: Python<'_>, message: &[u8]) -> PyResult<Vec<u8>> {
+        let message = convert_to_array(message, "message")?;
+        python
+            .detach(|| self.0.answer_holder_challenge(&message))
+            .map_err(convert_client_error)
     }
 
     /// Return the robot's self-contained lease, to present to a lift or charger.

@@ -1,6 +1,7 @@
 //! The extension module `qlease._native`. Its types are declared in `python/qlease/_native.pyi`.
 
 mod client;
+mod detections;
 mod entry;
 mod errors;
 mod results;
@@ -12,6 +13,8 @@ mod _native {
     #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]
+    use crate::detections::{Detection, DetectionResult, Match, Pose};
+    #[pymodule_export]
     use crate::entry::Challenge;
     #[pymodule_export]
     use crate::errors::{
@@ -22,5 +25,5 @@ mod _native {
     #[pymodule_export]
     use crate::surroundings::{Surroundings, UntrustedNeighbour};
     #[pymodule_export]
-    use crate::verifier::LeaseVerifier;
+    use crate::verifier::{Door, HolderChallenge, LeaseVerifier};
 }

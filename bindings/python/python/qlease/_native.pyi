@@ -7,10 +7,16 @@ __all__ = [
     "AgentUnavailableError",
     "Challenge",
     "Client",
+    "Detection",
+    "DetectionResult",
+    "Door",
+    "HolderChallenge",
     "LeaseVerifier",
     "LimitReachedError",
+    "Match",
     "Motion",
     "NotReadyError",
+    "Pose",
     "QleaseError",
     "RejectedError",
     "Surroundings",
@@ -64,6 +70,51 @@ class Surroundings:
     def reason(self) -> str | None: ...
 
 @final
+class Pose:
+    def __new__(
+        cls,
+        map: str,
+        x: float,
+        y: float,
+        yaw: float,
+        vx: float,
+        vy: float,
+        sigma_m: float,
+        *,
+        yaw_sigma_rad: float = 0.0,
+        velocity_sigma_m_s: float = 0.0,
+    ) -> Pose: ...
+
+@final
+class Detection:
+    def __new__(
+        cls, x: float, y: float, sigma_m: float, object_class: str = "robot"
+    ) -> Detection: ...
+
+@final
+class Match:
+    @property
+    def robot_id(self) -> str | None: ...
+    @property
+    def reason(self) -> str | None: ...
+    @property
+    def is_trusted(self) -> bool: ...
+    @property
+    def is_limiting(self) -> bool: ...
+    def __bool__(self) -> bool: ...
+
+@final
+class DetectionResult:
+    @property
+    def speed_limit_m_s(self) -> float: ...
+    @property
+    def matches(self) -> list[Match]: ...
+    @property
+    def valid_until(self) -> float: ...
+    @property
+    def reason(self) -> str | None: ...
+
+@final
 class Admission:
     @property
     def robot_id(self) -> str: ...
@@ -83,6 +134,9 @@ class Client:
     def conservative_speed_m_s(self) -> float: ...
     @property
     def is_observe_only(self) -> bool: ...
+    def check_detections(
+        self, pose: Pose, detections: Sequence[Detection], time_us: int, zone: str | None = None
+    ) -> DetectionResult: ...
     def check_surroundings(
         self, zone: str, neighbours: Sequence[str | None], approaching: Sequence[str] = ...
     ) -> Surroundings: ...
@@ -96,9 +150,22 @@ class Client:
     ) -> Verdict: ...
     def challenge_robot(self, robot_id: str, zone: str) -> Challenge: ...
     def answer_challenge(self, equipment_id: str, nonce: bytes) -> bytes: ...
+    def export_public_key(self) -> bytes: ...
+    def answer_holder_challenge(self, message: bytes) -> bytes: ...
     def export_lease(self) -> bytes: ...
 
 @final
 class LeaseVerifier:
     def __new__(cls, trust_bundle_path: str | PathLike[str], site: str) -> LeaseVerifier: ...
     def verify_lease(self, lease: bytes, zone: int) -> Admission: ...
+    def challenge_holder(self, public_key: bytes) -> HolderChallenge: ...
+
+@final
+class Door:
+    def __new__(cls, map: str, x: float, y: float, radius_m: float) -> Door: ...
+
+@final
+class HolderChallenge:
+    @property
+    def message(self) -> bytes: ...
+    def verify_response(self, response: bytes, zone: int, door: Door | None) -> Admission: ...

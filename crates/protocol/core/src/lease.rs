@@ -49,23 +49,34 @@ impl Lease {
         bundle: &TrustBundle,
         now: ClockReading,
     ) -> Result<VerifiedLease, VerifyError> {
-        bundle.check_cluster(self.cluster)?;
-        let header = &self.certificate.header;
-        header.verify_grant(&self.grant, &self.proof)?;
-        let certificate = self.certificate.verify(bundle)?;
         let latest_now = now.wall + bundle.timing.get_drift_allowance();
-        let issue_time = certificate.get_issue_time();
+        let lease = self.verify_at(bundle, latest_now, now.monotonic)?;
+        let issue_time = lease.certificate.get_issue_time();
         if issue_time > latest_now + REPLICA_CLOCK_ERROR {
             return Err(VerifyError::IssuedInFuture {
                 lead_ms: (issue_time.0 - now.wall.0) / 1000,
             });
         }
+        Ok(lease)
+    }
+
+    /// Does [`Self::verify`] with `latest_now`, an upper bound on true time at the instant `now`.
+    pub fn verify_at(
+        &self,
+        bundle: &TrustBundle,
+        latest_now: WallTime,
+        now: MonotonicTime,
+    ) -> Result<VerifiedLease, VerifyError> {
+        bundle.check_cluster(self.cluster)?;
+        let header = &self.certificate.header;
+        header.verify_grant(&self.grant, &self.proof)?;
+        let certificate = self.certificate.verify(bundle)?;
         Ok(VerifiedLease {
             grant: self.grant.clone(),
             site: header.site,
             site_version: header.version,
             certificate,
-            valid_until: compute_deadline(certificate.get_expiry(), latest_now, now.monotonic)?,
+            valid_until: compute_deadline(certificate.get_expiry(), latest_now, now)?,
         })
     }
 }

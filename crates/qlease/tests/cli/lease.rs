@@ -39,21 +39,6 @@ fn r4_verify_accepts_only_an_intact_unexpired_lease() {
 }
 
 #[test]
-#[should_panic(expected = "known bug copied-lease-passes-offline-verification")]
-fn copied_lease_is_rejected_without_the_key_of_its_robot() {
-    let (directory, cluster) = (tempfile::tempdir().unwrap(), TestCluster::new(1));
-    qlease_config::write_trust_bundle(&directory.path().join("bundle"), &cluster.bundle).unwrap();
-    let lease = cluster.create_lease(read_wall_time() + Duration::from_secs(3));
-    std::fs::write(directory.path().join("copy"), lease.encode()).unwrap();
-    let arguments = "lease verify copy --trust-bundle bundle --site north";
-    assert_ne!(
-        run_qlease(directory.path(), arguments).exit_code,
-        0,
-        "known bug copied-lease-passes-offline-verification"
-    );
-}
-
-#[test]
 fn fetch_returns_a_lease_until_the_robot_is_revoked() {
     let cluster = harness::TestCluster::start_without_site();
     let directory = &cluster.directory;

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use qlease_agent::protocol::{MotionReason, Status};
+use qlease_agent::protocol::{DetectionStatus, MotionReason, Status};
 use qlease_agent::{
     AgentClient, AgentConfig, Connection, JoinState, check_startup, probe_gateways,
 };
@@ -11,6 +11,13 @@ use qlease_config::ConfigFile;
 use qlease_terminal::diagnosis::{Diagnosis, Severity};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A larger share of limited time is worth an investigation. Admitted neighbours cause about 1%.
+const LIMITED_PERCENT_MAX: f64 = 3.0;
+/// From this many poses, chance puts the measured error within a quarter of the true one.
+const POSE_COUNT_MIN: u64 = 20;
+/// A measured error above this multiple of the declared one weakens P6.
+const ERROR_RATIO_MAX: f64 = 1.3;
 
 /// Runs the checks of `qlease-agent doctor`. An unusable configuration is an error.
 pub(crate) async fn diagnose_robot(config_file: &Path) -> anyhow::Result<Diagnosis> {
@@ -60,6 +67,9 @@ pub async fn check_agent(
     let status = AgentClient::connect(&config.socket_path).and_then(|client| client.fetch_status());
     if let Ok(status) = &status {
         check_status(status, diagnosis);
+        if let Some(detections) = &status.detections {
+            check_detections(detections, diagnosis);
+        }
     }
     let probes = probe_gateways(config, timeout).await?;
     let severity = Severity::from_tolerance(probes.iter().any(|probe| probe.result.is_ok()));
@@ -122,5 +132,23 @@ fn check_status(status: &Status, diagnosis: &mut Diagnosis) {
         outcome,
         Severity::Failure,
         "If a gateway below works, restart the agent so that it reads these files.",
+    );
+}
+
+fn check_detections(status: &DetectionStatus, diagnosis: &mut Diagnosis) {
+    let select_outcome = |has_problem, text| if has_problem { Err(text) } else { Ok(text) };
+    diagnosis.add_check(
+        "detections",
+        select_outcome(status.limited_percent > LIMITED_PERCENT_MAX, status.describe_limits()),
+        Severity::Warning,
+        "Check that every near robot sends its pose on the same map, that people and pallets have their class, and that 5 sigma is under half of separation_m.",
+    );
+    let is_understated = status.pose_count >= POSE_COUNT_MIN
+        && status.measured_sigma_m > ERROR_RATIO_MAX * status.declared_sigma_m;
+    diagnosis.add_check(
+        "position errors",
+        select_outcome(is_understated, status.describe_errors()),
+        Severity::Warning,
+        "An understated error can give wrong trust. Raise each sigma, or correct the localisation, the sensor's mounting or the scan times.",
     );
 }

@@ -215,6 +215,8 @@ fn create_config(
             trust_bundle_file: "trust-bundle.toml".into(),
             state_directory: state_directory.into(),
             observe_only: arguments.observe_only,
+            conservative_speed_max_m_s: None,
+            detections: Default::default(),
             robot: Default::default(),
         }
     };

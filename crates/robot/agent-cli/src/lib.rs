@@ -160,6 +160,8 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
         trust_bundle_file: "trust-bundle.toml".into(),
         state_directory: arguments.state_directory,
         observe_only: arguments.observe_only,
+        conservative_speed_max_m_s: None,
+        detections: Default::default(),
         robot: Default::default(),
     };
     let config_path = arguments.directory.join(CONFIG_FILE_NAME);
@@ -292,6 +294,12 @@ fn format_status(status: &Status) -> String {
         .reload_error
         .clone()
         .map(|error| ["reload".to_owned(), error]);
+    let detection_rows = status.detections.iter().flat_map(|detections| {
+        [
+            ["detections".to_owned(), detections.describe_limits()],
+            ["position errors".to_owned(), detections.describe_errors()],
+        ]
+    });
     let peer_rows = status.peers.iter().map(|(robot_id, peer)| {
         let verdict = match peer.valid_until_us.as_micros() {
             0 => format!("untrusted: {}", peer.reason),
@@ -305,6 +313,7 @@ fn format_status(status: &Status) -> String {
             .into_iter()
             .chain(storage_row)
             .chain(reload_row)
+            .chain(detection_rows)
             .chain(peer_rows),
     )
 }

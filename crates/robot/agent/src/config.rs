@@ -5,6 +5,8 @@ use std::path::PathBuf;
 
 use qlease_config::{ConfigFile, HostAddress};
 use qlease_core::RobotId;
+use qlease_core::pose::check_range;
+use qlease_detection::DetectionSettings;
 use qlease_robot::{ConfigError, GATEWAY_COUNT_MAX, RobotSettings};
 use serde::{Deserialize, Serialize};
 
@@ -32,9 +34,31 @@ pub struct AgentConfig {
     /// `journal/robot-agent.md`.
     #[serde(default)]
     pub observe_only: bool,
+    /// The most to which the site's policy may raise `robot.conservative_speed_m_s`. See
+    /// [`Self::get_conservative_speed_max_m_s`] for the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conservative_speed_max_m_s: Option<f64>,
     /// The settings of the robot core.
     #[serde(default)]
     pub robot: RobotSettings,
+    /// The settings of `check_detections`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub detections: DetectionSettings,
+}
+
+fn is_default(settings: &DetectionSettings) -> bool {
+    *settings == DetectionSettings::default()
+}
+
+impl AgentConfig {
+    /// Returns `conservative_speed_max_m_s`. By default it is 0.5 m/s with the default conservative
+    /// speed, and otherwise the speed that the file has chosen.
+    pub fn get_conservative_speed_max_m_s(&self) -> f64 {
+        let speed_m_s = self.robot.conservative_speed_m_s;
+        let is_default = speed_m_s == RobotSettings::default().conservative_speed_m_s;
+        self.conservative_speed_max_m_s
+            .unwrap_or(if is_default { 0.5 } else { speed_m_s })
+    }
 }
 
 impl ConfigFile for AgentConfig {
@@ -55,6 +79,20 @@ impl ConfigFile for AgentConfig {
         }
         self.robot
             .validate()
-            .map_err(|error| format!("robot.{error}"))
+            .map_err(|error| format!("robot.{error}"))?;
+        let (speed_m_s, speed_max_m_s) = (
+            self.robot.conservative_speed_m_s,
+            self.get_conservative_speed_max_m_s(),
+        );
+        check_range(
+            "conservative_speed_max_m_s",
+            speed_max_m_s,
+            speed_m_s,
+            f64::INFINITY,
+        )
+        .map_err(|error| error.to_string())?;
+        self.detections
+            .validate()
+            .map_err(|error| format!("detections.{error}"))
     }
 }

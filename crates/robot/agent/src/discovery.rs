@@ -10,9 +10,10 @@ use qlease_core::discovery::{
     DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, LookupResult,
 };
 use qlease_core::radio::{
-    Cookie, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query, Request, RobotMessage,
+    Cookie, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query, RefusalReason,
+    Request, RobotMessage,
 };
-use qlease_core::{SiteId, TrustBundle, codec};
+use qlease_core::{Epoch, SiteId, TrustBundle, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::request_socket::RequestSocket;
@@ -24,12 +25,12 @@ const COOKIE_COUNT_MAX: usize = 256;
 const PARTIAL_DIRECTORY_COUNT_MAX: usize = 16;
 
 pub(crate) struct DiscoveryClient {
-    ports: DiscoveryPorts,
+    pub(crate) ports: DiscoveryPorts,
     /// The unfinished downloads, by gateway. Gateways hold different signatures.
     partial_directories: HashMap<SocketAddr, Download>,
 }
 
-struct DiscoveryPorts {
+pub(crate) struct DiscoveryPorts {
     local_address: SocketAddr,
     /// The fixed port of `listen_address`, which is tried first.
     fixed_port: Option<DiscoveryPort>,
@@ -103,38 +104,11 @@ impl DiscoveryClient {
             self.partial_directories.clear();
         }
         let download = self.partial_directories.entry(gateway).or_default();
-        let bytes = loop {
-            let selection = download.select_fragments();
-            let encode_request = |request_id, cookie| {
-                codec::encode(&RobotMessage::Request(Request {
-                    request_id,
-                    cookie,
-                    site: SiteId(0),
-                    epoch: bundle.epoch,
-                    query: Query::Document(DocumentQuery::Directory),
-                    selection,
-                }))
-            };
-            let decode_reply = |datagram: &[u8], is_pending: &dyn Fn(u32) -> bool| {
-                let message = GatewayMessage::decode(datagram).ok()?;
-                let request_id = Some(message.get_request_id()).filter(|&id| is_pending(id))?;
-                match download.handle_reply(message) {
-                    DownloadProgress::Waiting | DownloadProgress::Interrupted => None,
-                    progress => Some((request_id, progress)),
-                }
-            };
-            match self
-                .ports
-                .query_gateways(&[gateway], encode_request, decode_reply)
-                .await
-                .pop()?
-                .1
-            {
-                DownloadProgress::Complete(bytes) => break bytes,
-                DownloadProgress::Refused => return None,
-                _ => {}
-            }
-        };
+        let query = Query::Document(DocumentQuery::Directory);
+        let bytes = self
+            .ports
+            .download_object(gateway, (SiteId(0), bundle.epoch), query, download)
+            .await?;
         self.partial_directories.remove(&gateway);
         let signed: SignedDirectory = codec::decode(&bytes, SIGNED_DIRECTORY_SIZE_MAX).ok()?;
         signed.verify(bundle).ok()
@@ -142,6 +116,51 @@ impl DiscoveryClient {
 }
 
 impl DiscoveryPorts {
+    /// Continues `download` of the object `query`, and returns it unverified.
+    pub(crate) async fn download_object(
+        &mut self,
+        gateway: SocketAddr,
+        (site, epoch): (SiteId, Epoch),
+        query: Query,
+        download: &mut Download,
+    ) -> Option<Vec<u8>> {
+        loop {
+            let selection = download.select_fragments();
+            let encode_request = |request_id, cookie| {
+                codec::encode(&RobotMessage::Request(Request {
+                    request_id,
+                    cookie,
+                    site,
+                    epoch,
+                    query: query.clone(),
+                    selection,
+                }))
+            };
+            let decode_reply = |datagram: &[u8], is_pending: &dyn Fn(u32) -> bool| {
+                let message = GatewayMessage::decode(datagram).ok()?;
+                let request_id = Some(message.get_request_id()).filter(|&id| is_pending(id))?;
+                if matches!(message, GatewayMessage::Refusal(refusal) if refusal.reason == RefusalReason::Pending)
+                {
+                    return None;
+                }
+                match download.handle_reply(message) {
+                    DownloadProgress::Waiting | DownloadProgress::Interrupted => None,
+                    progress => Some((request_id, progress)),
+                }
+            };
+            match self
+                .query_gateways(&[gateway], encode_request, decode_reply)
+                .await
+                .pop()?
+                .1
+            {
+                DownloadProgress::Complete(bytes) => return Some(bytes),
+                DownloadProgress::Refused => return None,
+                _ => {}
+            }
+        }
+    }
+
     async fn query_gateways<T>(
         &mut self,
         gateways: &[SocketAddr],

@@ -17,6 +17,7 @@
 mod client;
 mod config;
 mod daemon;
+mod detections;
 mod discovery;
 mod fixed_port;
 mod gateways;
@@ -34,10 +35,15 @@ mod verifier;
 pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
 pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
+pub use detections::match_detections;
 pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
 pub use join::{JoinState, is_join_finished, send_join_request, store_join_request};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};
+pub use qlease_detection::{
+    DETECTION_COUNT_MAX, Detection, DetectionSettings, ObjectClass, OwnPose,
+};
+pub use qlease_robot::holder::Door;
 pub use source_port::SourcePort;
 pub use startup::{StartupReport, check_startup};
 pub use store::StateDirectory;
-pub use verifier::{LeaseError, LeaseVerifier};
+pub use verifier::{HolderChallenge, LeaseError, LeaseVerifier};

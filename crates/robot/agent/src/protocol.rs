@@ -5,11 +5,14 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use qlease_core::pose::PeerPose;
 use qlease_core::{Epoch, MonotonicTime, RobotId, SiteVersion, ZoneId};
+use qlease_detection::{Detection, OwnPose};
 use qlease_robot::peer::MessageAuthenticator;
 use qlease_robot::{ConservativeReason, DistrustReason, SurroundingsReason, Verdict};
 use serde::{Deserialize, Serialize};
 
+pub use crate::detections::{DetectionResult, DetectionState, IndexedMap, Match};
 pub use crate::surroundings::{
     LimitReason, NeighbourReason, SENSED_ROBOT_COUNT_MAX, Surroundings, UntrustedNeighbour,
     ZoneState,
@@ -25,7 +28,7 @@ pub const PAYLOAD_SIZE_MAX: usize = 64 * 1024;
 pub const REQUEST_SIZE_MAX: usize = 2 * PAYLOAD_SIZE_MAX + 1024;
 
 /// A line from a client. The agent answers requests in order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "method", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Request {
@@ -35,6 +38,13 @@ pub enum Request {
     GetStatus {},
     /// Asks for [`Response::Lease`].
     GetLease {},
+    /// Asks for [`Response::PublicKey`].
+    GetPublicKey {},
+    /// Asks for the [`Response::HolderResponse`] to the `message` of equipment without a network.
+    AnswerHolderChallenge {
+        #[serde(with = "hex")]
+        message: Vec<u8>,
+    },
     /// Authenticates `robot_id` until this connection ends the contact or closes. `address` is ignored.
     BeginContact {
         robot_id: RobotId,
@@ -52,6 +62,14 @@ pub enum Request {
         neighbours: Vec<Option<RobotId>>,
         #[serde(default)]
         approaching: Vec<RobotId>,
+    },
+    /// Asks for [`Response::Detections`] beside the `detections` of the scan that was taken at
+    /// `time_us` from `pose`, which the agent sends to peers. Without `zone`, the site's map gives it.
+    CheckDetections {
+        time_us: MonotonicTime,
+        zone: Option<String>,
+        pose: OwnPose,
+        detections: Vec<Detection>,
     },
     /// Asks for the [`Response::Authenticator`] of `payload` for the receiver `robot_id`.
     AuthenticateMessage {
@@ -103,12 +121,24 @@ pub enum Response {
     Motion(Motion),
     /// The speed limit and the untrusted neighbours.
     Surroundings(Surroundings),
+    /// The speed limit, and what each detection is.
+    Detections(DetectionResult),
     /// Diagnostic values.
     Status(Status),
     /// The robot's newest self-contained lease.
     Lease {
         #[serde(with = "hex")]
         lease: Vec<u8>,
+    },
+    /// The key whose hash the robot's grant has.
+    PublicKey {
+        #[serde(with = "hex")]
+        public_key: Vec<u8>,
+    },
+    /// The robot's lease, quorum time and pose, under a MAC that only its key can produce.
+    HolderResponse {
+        #[serde(with = "hex")]
+        response: Vec<u8>,
     },
     /// The peer is `trusted` before `valid_until_us`, or else untrusted for `reason`.
     Verdict {
@@ -228,6 +258,9 @@ pub struct Update {
     /// The robot's zones and their names, if they changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub zones: Option<ZoneState>,
+    /// The settings and the map for detections, if they changed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub detections: Option<Box<DetectionState>>,
     /// Replaces the value in [`Greeting`].
     pub conservative_speed_m_s: f64,
     /// `CLOCK_MONOTONIC` minus `CLOCK_MONOTONIC_RAW` when the agent computed the deadlines. A later
@@ -244,6 +277,9 @@ pub struct PeerState {
     pub valid_until_us: MonotonicTime,
     /// Why the peer is untrusted from `valid_until_us` on.
     pub reason: DistrustReason,
+    /// The peer's newest authenticated pose.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pose: Option<PeerPose>,
 }
 
 impl PeerState {
@@ -268,6 +304,7 @@ impl From<DistrustReason> for PeerState {
             zones: Vec::new(),
             valid_until_us: MonotonicTime::ZERO,
             reason,
+            pose: None,
         }
     }
 }
@@ -297,8 +334,61 @@ pub struct Status {
     pub storage_error: Option<String>,
     /// The site and gateways in use.
     pub setup: Box<SetupStatus>,
+    /// The measurements of `check_detections`, once it has been called.
+    pub detections: Option<Box<DetectionStatus>>,
     /// All contacts.
     pub peers: BTreeMap<RobotId, PeerState>,
+}
+
+/// Whether a robot's sensors suffice for `check_detections`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DetectionStatus {
+    /// The checked scans.
+    pub scan_count: u64,
+    /// Those that were too old, or from the future.
+    pub stale_scan_count: u64,
+    /// The share of their time in which the speed was limited, or would have been.
+    pub limited_percent: f64,
+    /// The detections of near robots.
+    pub neighbour_count: u64,
+    /// Those that matched no peer.
+    pub unmatched_count: u64,
+    /// The peers' poses that had a detection within `separation_m`. The next three values cover those.
+    pub pose_count: u64,
+    /// The standard deviation, on one axis, of the distance from a pose to its detection.
+    pub measured_sigma_m: f64,
+    /// What `measured_sigma_m` should be by the declarations of both robots.
+    pub declared_sigma_m: f64,
+    /// The mean bound on the error of a pose's time.
+    pub time_error_ms: f64,
+    /// The separation in force.
+    pub separation_m: f64,
+}
+
+impl DetectionStatus {
+    /// Describes how much the scans limit the speed.
+    pub fn describe_limits(&self) -> String {
+        format!(
+            "{:.1}% of the time has a cause for a limit; {} of {} near detections were unmatched, and {} of {} scans stale",
+            self.limited_percent,
+            self.unmatched_count,
+            self.neighbour_count,
+            self.stale_scan_count,
+            self.scan_count
+        )
+    }
+
+    /// Describes the errors of the positions.
+    pub fn describe_errors(&self) -> String {
+        format!(
+            "sigma is {:.3} m as measured and {:.3} m as declared, over {} poses dated to {:.0} ms; separation_m is {}",
+            self.measured_sigma_m,
+            self.declared_sigma_m,
+            self.pose_count,
+            self.time_error_ms,
+            self.separation_m
+        )
+    }
 }
 
 /// The site and gateways that an agent uses, which can differ from its configuration file.

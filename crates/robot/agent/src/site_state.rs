@@ -210,6 +210,8 @@ mod tests {
             trust_bundle_file: Default::default(),
             state_directory: Default::default(),
             observe_only: false,
+            conservative_speed_max_m_s: None,
+            detections: Default::default(),
             robot: Default::default(),
         };
         let directory = tempfile::tempdir().unwrap();

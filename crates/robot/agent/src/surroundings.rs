@@ -50,6 +50,12 @@ pub enum LimitReason {
     ZoneNotAdmitted,
     /// The agent has not yet verified the site's zone names.
     ZoneNamesUnavailable,
+    /// The scan is more than 300 ms old, or from the future.
+    StaleScan,
+    /// The check names no zone, and the site has no map or the agent has yet to verify it.
+    MapUnavailable,
+    /// The check names no zone, and the site's map has none at the pose.
+    OutsideZones,
     /// The robot has no lease.
     #[serde(untagged)]
     Motion(MotionReason),
@@ -65,6 +71,16 @@ pub enum NeighbourReason {
     OwnId,
     /// The neighbour is authenticated, but the zone's ID is not known yet.
     ZoneNamesUnavailable,
+    /// The detection is near, and is not provably any peer.
+    Unmatched,
+    /// The detection is not provably any peer, but is outside the neighbour radius.
+    Distant,
+    /// The detection is of a class other than robots.
+    NotARobot,
+    /// The detection's scan is more than 300 ms old, or from the future.
+    StaleScan,
+    /// The detection is a peer, but the zone for which to check it is unknown.
+    ZoneUnknown,
     /// The reason of the neighbour's verdict.
     #[serde(untagged)]
     Verdict(DistrustReason),
@@ -168,7 +184,7 @@ impl CheckContext<'_> {
     }
 
     #[inline]
-    fn check_peer(
+    pub(crate) fn check_peer(
         &self,
         peer: Option<&PeerState>,
         zone: Option<ZoneId>,

@@ -14,6 +14,7 @@ mod channel;
 mod config;
 mod error;
 mod event;
+pub mod holder;
 mod link;
 mod mapping;
 mod motion;

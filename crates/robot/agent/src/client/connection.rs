@@ -114,10 +114,11 @@ impl Connection {
         Ok((update, self.reader.get_ref().stream.try_clone()?))
     }
 
-    /// Returns the next update, or `None` for the response to a `check_surroundings` request.
+    /// Returns the next update, or `None` for the response to a check.
     pub(super) fn read_update(&mut self) -> Result<Option<Update>, ClientError> {
         match self.read_response() {
-            Ok(Response::Surroundings(_)) | Err(ClientError::Refused(_)) => Ok(None),
+            Ok(Response::Surroundings(_) | Response::Detections(_))
+            | Err(ClientError::Refused(_)) => Ok(None),
             result => expect_update(result?).map(Some),
         }
     }

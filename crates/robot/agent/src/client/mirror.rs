@@ -5,9 +5,11 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use qlease_clock::{read_monotonic_time, read_slew_offset_us};
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
+use qlease_detection::{Matcher, Scan};
 use qlease_robot::{DistrustReason, Verdict};
 
 use super::sensed_robots::SensedRobots;
+use crate::detections::{DetectionResult, DetectionState, ScanRequest};
 use crate::protocol::{
     Greeting, Mode, Motion, MotionReason, PeerState, RequestError, Surroundings, Update, ZoneState,
 };
@@ -22,6 +24,7 @@ pub(super) struct Mirror {
     pub(super) greeting: Greeting,
     motion: Motion,
     pub(super) zones: ZoneState,
+    pub(super) detections: DetectionState,
     peers: HashMap<RobotId, PeerState>,
     /// The slew offset at the last update, whose deadlines allow for all earlier slew.
     slew_offset_us: i64,
@@ -33,6 +36,7 @@ impl Mirror {
             motion: update.motion,
             greeting,
             zones: ZoneState::default(),
+            detections: DetectionState::default(),
             peers: HashMap::new(),
             slew_offset_us: 0,
         };
@@ -86,18 +90,36 @@ impl Mirror {
     ) -> Result<Surroundings, RequestError> {
         robots.validate()?;
         let loss = self.read_slew_loss();
-        let now = read_monotonic_time() + loss;
-        let context = CheckContext {
+        let context = self.create_context(read_monotonic_time() + loss);
+        let mut result =
+            context.check_surroundings(robots.zone, robots.neighbours, |id| self.peers.get(id))?;
+        result.valid_until_us = result.valid_until_us - loss;
+        Ok(result)
+    }
+
+    pub(super) fn check_detections(
+        &self,
+        matcher: &mut Matcher,
+        arguments: (&ScanRequest, &Scan),
+    ) -> Result<DetectionResult, RequestError> {
+        let loss = self.read_slew_loss();
+        let context = self.create_context(read_monotonic_time() + loss);
+        // Slew also falsifies the ages of poses.
+        let peers = self.peers.iter().filter(|_| loss.is_zero());
+        let mut result = context.check_detections(matcher, &self.detections, arguments, peers)?;
+        result.valid_until_us = result.valid_until_us - loss;
+        Ok(result)
+    }
+
+    #[inline]
+    fn create_context(&self, now: MonotonicTime) -> CheckContext<'_> {
+        CheckContext {
             now,
             own_id: &self.greeting.robot_id,
             conservative_speed_m_s: self.greeting.conservative_speed_m_s,
             motion: self.get_motion_at(now),
             zones: &self.zones,
-        };
-        let mut result =
-            context.check_surroundings(robots.zone, robots.neighbours, |id| self.peers.get(id))?;
-        result.valid_until_us = result.valid_until_us - loss;
-        Ok(result)
+        }
     }
 
     fn create_fallback_motion(&self) -> Motion {
@@ -113,6 +135,9 @@ impl Mirror {
         self.greeting.conservative_speed_m_s = update.conservative_speed_m_s;
         if let Some(zones) = update.zones {
             self.zones = zones;
+        }
+        if let Some(detections) = update.detections {
+            self.detections = *detections;
         }
         self.peers.extend(update.peers);
         self.peers
@@ -139,6 +164,7 @@ mod tests {
             zones: vec![ZoneId(0)],
             valid_until_us: deadline,
             reason: DistrustReason::NoKeyProof,
+            pose: None,
         };
         let update = Update {
             motion: Motion::create_normal(deadline, None),
@@ -148,6 +174,7 @@ mod tests {
                 name_hashes: Some([qlease_core::zone_names::compute_zone_name_hash("dock")].into()),
                 observe_only: false,
             }),
+            detections: None,
             conservative_speed_m_s: 0.3,
             slew_offset_us: read_slew_offset_us(),
         };

@@ -7,6 +7,7 @@
 mod connection;
 mod entry;
 mod mirror;
+mod scan_buffer;
 mod sensed_robots;
 mod session;
 mod stream;
@@ -19,7 +20,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
+use qlease_detection::{Detection, OwnPose};
 use qlease_robot::Verdict;
+use qlease_robot::holder::{MESSAGE_SIZE, PUBLIC_KEY_SIZE};
 use qlease_robot::peer::MessageAuthenticator;
 
 use self::connection::create_deadline;
@@ -28,6 +31,7 @@ pub use self::entry::EntryChallenge;
 use self::sensed_robots::SensedRobots;
 use self::session::{ApplicationSession, EndedContacts};
 use self::subscription::Subscription;
+use crate::detections::{DetectionResult, ScanRequest};
 use crate::protocol::{
     ErrorCode, Motion, Request, RequestError, Response, Status, Surroundings, check_payload_size,
 };
@@ -59,6 +63,30 @@ impl AgentClient {
             session,
             ended_contacts,
         })
+    }
+
+    /// Returns how fast the robot may move beside the `detections` of the scan that was taken at
+    /// `time` from `pose`, and which robot each one is. Without `zone`, the site's map gives the zones.
+    /// It never waits for the agent, which sends `pose` to nearby robots.
+    ///
+    /// # Errors
+    ///
+    /// If `zone` is unknown, a value is not finite or out of range, or there are more than 256
+    /// detections. The caller then applies [`Self::get_conservative_speed_m_s`].
+    pub fn check_detections(
+        &self,
+        pose: &OwnPose,
+        detections: &[Detection],
+        time: MonotonicTime,
+        zone: Option<&str>,
+    ) -> Result<DetectionResult, ClientError> {
+        let request = ScanRequest {
+            time_us: time,
+            zone,
+            pose,
+            detections,
+        };
+        Ok(self.subscription.check_detections(&request)?)
     }
 
     /// Returns how fast the robot may move in the zone called `zone` beside `neighbours`, where
@@ -171,6 +199,31 @@ impl AgentClient {
     pub fn export_lease(&self) -> Result<Vec<u8>, ClientError> {
         match self.send_request(&Request::GetLease {})? {
             Response::Lease { lease } => Ok(lease),
+            response => Err(ClientError::from_unexpected(&response)),
+        }
+    }
+
+    /// Returns the robot's public key, for [`LeaseVerifier::challenge_holder`](crate::LeaseVerifier).
+    pub fn export_public_key(&self) -> Result<[u8; PUBLIC_KEY_SIZE], ClientError> {
+        let response = self.send_request(&Request::GetPublicKey {})?;
+        if let Response::PublicKey { public_key } = &response
+            && let Ok(public_key) = public_key.as_slice().try_into()
+        {
+            return Ok(public_key);
+        }
+        Err(ClientError::from_unexpected(&response))
+    }
+
+    /// Returns the response to the `message` of a [`HolderChallenge`](crate::HolderChallenge). The agent
+    /// fetches quorum time for it, and adds the pose of a check of detections in the last 300 ms.
+    pub fn answer_holder_challenge(
+        &self,
+        message: &[u8; MESSAGE_SIZE],
+    ) -> Result<Vec<u8>, ClientError> {
+        match self.send_request(&Request::AnswerHolderChallenge {
+            message: message.into(),
+        })? {
+            Response::HolderResponse { response } => Ok(response),
             response => Err(ClientError::from_unexpected(&response)),
         }
     }

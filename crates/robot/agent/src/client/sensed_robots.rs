@@ -14,6 +14,7 @@ use qlease_core::{MonotonicTime, RobotId};
 use serde::Serialize;
 use socket2::SockRef;
 
+use crate::detections::ScanRequest;
 use crate::protocol::RequestError;
 use crate::surroundings::{SENSED_ROBOT_COUNT_MAX, parse_robot_id, validate_arguments};
 
@@ -34,7 +35,7 @@ pub(super) struct SensedRobots<'a> {
 
 impl SensedRobots<'_> {
     /// Replaces invalid or discarded arguments. The agent rejects it, and reports a gap in its contacts.
-    const INVALID: Self = Self {
+    pub(super) const INVALID: Self = Self {
         zone: "",
         neighbours: &[],
         approaching: &[],
@@ -53,7 +54,7 @@ impl SensedRobots<'_> {
         let mut neighbours = self.neighbours.iter().flatten();
         let is_valid = self.validate().is_ok() && neighbours.all(|id| RobotId::new(id).is_ok());
         if is_valid {
-            return self.encode_line();
+            return encode_line(self);
         }
         // Invalid arguments have no size bound. The well-formed neighbours still count as contacts.
         let is_well_formed = |id: &Option<&str>| id.is_some_and(|id| RobotId::new(id).is_ok());
@@ -62,13 +63,7 @@ impl SensedRobots<'_> {
             neighbours: &Vec::from_iter(neighbours.take(SENSED_ROBOT_COUNT_MAX)),
             ..SensedRobots::INVALID
         };
-        robots.encode_line()
-    }
-
-    fn encode_line(&self) -> Vec<u8> {
-        let mut line = serde_json::to_vec(self).expect("a request is valid JSON");
-        line.push(b'\n');
-        line
+        encode_line(&robots)
     }
 
     /// Computes a hash that ignores the order of the robots, which often follows their distance.
@@ -79,6 +74,12 @@ impl SensedRobots<'_> {
             .map(|entry| hasher.hash_one(entry))
             .fold(hasher.hash_one(self.zone), u64::wrapping_add)
     }
+}
+
+fn encode_line(request: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(request).expect("a request is valid JSON");
+    line.push(b'\n');
+    line
 }
 
 /// A check of the last [`REPEAT_INTERVAL`], or an older one that is still unsent.
@@ -99,6 +100,8 @@ pub(super) struct SensedRobotSender {
     checks: VecDeque<RecentCheck>,
     /// Whether the full queue has lost an unsent check, of which the agent does not know yet.
     has_discarded_check: bool,
+    /// The newest scan, until it is sent. An older one is of no use to peers.
+    scan_line: Option<Vec<u8>>,
 }
 
 impl SensedRobotSender {
@@ -125,12 +128,20 @@ impl SensedRobotSender {
         !self.is_response_pending && self.checks.iter().any(|check| check.line.is_some())
     }
 
-    /// Sends the oldest queued request. The previous one must have its response.
+    /// Queues the valid `request`. Returns whether it can be sent now.
+    pub(super) fn queue_scan(&mut self, request: &ScanRequest) -> bool {
+        self.scan_line = Some(encode_line(request));
+        !self.is_response_pending
+    }
+
+    /// Sends the scan, or else the oldest queued check. The previous one must have its response.
     pub(super) fn send_next_check(&mut self, stream: &UnixStream) {
         let line = if std::mem::take(&mut self.has_discarded_check) {
-            Some(SensedRobots::INVALID.encode_line())
+            Some(encode_line(&SensedRobots::INVALID))
         } else {
-            self.checks.iter_mut().find_map(|check| check.line.take())
+            self.scan_line
+                .take()
+                .or_else(|| self.checks.iter_mut().find_map(|check| check.line.take()))
         };
         let Some(line) = line else {
             return;

@@ -1,4 +1,4 @@
-//! The thread that keeps the local copy of the agent's state current.
+//! The threads that keep the local copy of the agent's state current, and send it the scans.
 
 use std::net::Shutdown;
 use std::os::unix::net::UnixStream;
@@ -8,12 +8,15 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
+use qlease_detection::Matcher;
 
 use super::connection::create_deadline;
 use super::mirror::Mirror;
+use super::scan_buffer::ScanBuffer;
 use super::sensed_robots::{SensedRobotSender, SensedRobots};
 use super::session::ApplicationSession;
 use super::{ClientError, Connection, lock_mutex};
+use crate::detections::{DetectionResult, ScanRequest};
 use crate::protocol::{RequestError, Surroundings};
 
 /// The time between attempts to reach a stopped agent: one cycle of a 10 Hz control loop.
@@ -22,8 +25,10 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub(super) struct Subscription {
     shared: Arc<Shared>,
-    thread: Option<JoinHandle<()>>,
-    /// The process in which `thread` runs.
+    matcher: Mutex<Matcher>,
+    /// The one that follows the agent, and the one that sends scans.
+    threads: Option<[JoinHandle<()>; 2]>,
+    /// The process in which `threads` run.
     process_id: u32,
 }
 
@@ -33,6 +38,7 @@ struct Shared {
     /// The stream that the thread reads. `None` tells the thread to exit.
     stream: Mutex<Option<UnixStream>>,
     sender: Mutex<SensedRobotSender>,
+    scans: ScanBuffer,
     session: Arc<parking_lot::Mutex<ApplicationSession>>,
     socket_path: PathBuf,
 }
@@ -47,18 +53,34 @@ impl Subscription {
             mirror: RwLock::new(mirror),
             stream: Mutex::new(Some(stream)),
             sender: Mutex::default(),
+            scans: ScanBuffer::default(),
             session,
             socket_path,
         });
+        let scan_thread = thread::Builder::new()
+            .name("qlease-scans".to_owned())
+            .spawn({
+                let shared = Arc::clone(&shared);
+                move || {
+                    shared
+                        .scans
+                        .forward_scans(|request| shared.send_scan(request))
+                }
+            })?;
         let thread = thread::Builder::new()
             .name("qlease-client".to_owned())
             .spawn({
                 let shared = Arc::clone(&shared);
                 move || shared.follow_agent(connection)
-            })?;
+            });
+        let thread = thread.inspect_err(|_| {
+            shared.scans.close();
+            scan_thread.thread().unpark();
+        })?;
         Ok(Self {
             shared,
-            thread: Some(thread),
+            matcher: Mutex::default(),
+            threads: Some([thread, scan_thread]),
             process_id: std::process::id(),
         })
     }
@@ -74,14 +96,41 @@ impl Subscription {
     ) -> Result<Surroundings, RequestError> {
         let result = self.read_mirror().check_surroundings(&robots);
         // A failed check is sent too, so that the agent reports it and looks for new zones.
+        self.send_request(|sender| sender.queue_check(read_monotonic_time(), robots));
+        result
+    }
+
+    pub(super) fn check_detections(
+        &self,
+        request: &ScanRequest,
+    ) -> Result<DetectionResult, RequestError> {
+        let mirror = self.read_mirror();
+        let scan = request
+            .validate(&mirror.detections.settings)
+            .inspect_err(|_| {
+                self.send_request(|sender| {
+                    sender.queue_check(read_monotonic_time(), SensedRobots::INVALID)
+                });
+            })?;
+        let result = mirror.check_detections(&mut lock_mutex(&self.matcher), (request, &scan));
+        drop(mirror);
+        if self.shared.scans.store_scan(request)
+            && let Some([_, scan_thread]) = &self.threads
+        {
+            scan_thread.thread().unpark();
+        }
+        result
+    }
+
+    /// Sends a request without waiting, if `queue_request` returns that one can be sent.
+    fn send_request(&self, queue_request: impl FnOnce(&mut SensedRobotSender) -> bool) {
         if let Ok(mut sender) = self.shared.sender.try_lock()
-            && sender.queue_check(read_monotonic_time(), robots)
+            && queue_request(&mut sender)
             && !self.is_inherited()
             && let Ok(Some(stream)) = self.shared.stream.try_lock().as_deref()
         {
             sender.send_next_check(stream);
         }
-        result
     }
 
     #[inline]
@@ -96,20 +145,31 @@ impl Subscription {
 impl Drop for Subscription {
     fn drop(&mut self) {
         if self.is_inherited() {
-            // The parent still uses the stream, and the handle may now denote a thread of the child.
-            return std::mem::forget(self.thread.take());
+            // The parent still uses the stream, and the handles may now denote threads of the child.
+            return std::mem::forget(self.threads.take());
         }
         if let Some(stream) = lock_mutex(&self.shared.stream).take() {
             // It fails only if the agent has closed the stream, which wakes the thread too.
             stream.shutdown(Shutdown::Both).ok();
         }
-        if let Some(thread) = self.thread.take() {
+        self.shared.scans.close();
+        for thread in self.threads.take().into_iter().flatten() {
+            thread.thread().unpark();
             thread.join().ok();
         }
     }
 }
 
 impl Shared {
+    fn send_scan(&self, request: &ScanRequest) {
+        let mut sender = lock_mutex(&self.sender);
+        if sender.queue_scan(request)
+            && let Some(stream) = &*lock_mutex(&self.stream)
+        {
+            sender.send_next_check(stream);
+        }
+    }
+
     fn follow_agent(&self, first_connection: Connection) {
         let mut next_connection = Some(first_connection);
         while let Some(mut connection) = next_connection {

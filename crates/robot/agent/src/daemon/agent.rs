@@ -11,10 +11,13 @@ use qlease_robot::{DatagramError, Event, Robot, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
 use super::contacts::{ConnectionId, ContactTracker};
+use super::holder::Holder;
 use super::motion::MotionReporter;
+use super::scans::ScanState;
 use super::site_map::SiteMapCache;
 use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
+use crate::detections::{DetectionResult, ScanRequest};
 use crate::protocol::{
     ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, SetupStatus,
     Status, Update, check_payload_size,
@@ -33,11 +36,17 @@ pub(super) struct SharedAgent {
     /// False from a change of epoch until the storage task has made it durable.
     pub(super) is_epoch_stored: watch::Sender<bool>,
     pub(super) relay: SocketRelay,
+    holder: Holder,
     agent: Mutex<Agent>,
 }
 
 impl SharedAgent {
-    pub(super) fn new(mut robot: Robot, config: &AgentConfig, relay: SocketRelay) -> Self {
+    pub(super) fn new(
+        mut robot: Robot,
+        key: &qlease_robot::RobotKey,
+        config: &AgentConfig,
+        relay: SocketRelay,
+    ) -> Self {
         robot.enable_challenges();
         let now = qlease_clock::read_monotonic_time();
         let reporter = MotionReporter::new(config.observe_only);
@@ -46,6 +55,7 @@ impl SharedAgent {
             motion,
             peers: BTreeMap::new(),
             zones: None,
+            detections: None,
             conservative_speed_m_s: config.robot.conservative_speed_m_s,
             slew_offset_us: qlease_clock::read_slew_offset_us(),
         }));
@@ -60,6 +70,10 @@ impl SharedAgent {
             epoch_changed: Notify::new(),
             is_epoch_stored: watch::Sender::new(true),
             relay,
+            holder: Holder {
+                key: key.clone(),
+                listen_address: config.listen_address,
+            },
             agent: Mutex::new(Agent {
                 storage_error: None,
                 site_storage_error: None,
@@ -71,6 +85,8 @@ impl SharedAgent {
                 zone_names: ZoneNames::new(generate_integer()),
                 site_map: SiteMapCache::new(generate_integer()),
                 reporter,
+                scans: ScanState::default(),
+                configured_speeds_m_s: [config.robot.conservative_speed_m_s; 2],
                 slew_offset_us: qlease_clock::read_slew_offset_us(),
             }),
         }
@@ -82,7 +98,24 @@ impl SharedAgent {
             .expect("a panic in the robot core stops the agent")
     }
 
-    pub(super) fn handle_request(
+    pub(super) async fn handle_request(
+        &self,
+        connection: ConnectionId,
+        request: Request,
+    ) -> Result<Response, RequestError> {
+        match request {
+            Request::AnswerHolderChallenge { message } => {
+                let response = self.holder.answer_challenge(self, &message).await?;
+                Ok(Response::HolderResponse { response })
+            }
+            request => {
+                self.handle_local_request(qlease_clock::read_monotonic_time(), connection, request)
+            }
+        }
+    }
+
+    /// Handles a request that needs no gateway.
+    fn handle_local_request(
         &self,
         now: MonotonicTime,
         connection: ConnectionId,
@@ -91,35 +124,22 @@ impl SharedAgent {
         let agent = &mut *self.lock();
         agent.update_slew_offset();
         let (robot, contacts) = (&mut agent.robot, &mut agent.tracker);
+        let own_id = &self.greeting.robot_id;
         let is_response = matches!(request, Request::VerifyResponse { .. });
         match request {
             Request::GetMotion {} => Ok(Response::Motion(agent.get_motion(now))),
             Request::GetStatus {} => Ok(Response::Status(agent.build_status(now))),
             Request::Subscribe {} => Ok(Response::Update(agent.build_state(now))),
             Request::RelayDatagram { address, payload } => {
-                if payload.len() > DATAGRAM_SIZE_MAX
-                    || !robot.iter_gateways().any(|gateway| gateway == address)
-                {
-                    let message = format!(
-                        "cannot relay {} bytes to address {address}, expected at most {DATAGRAM_SIZE_MAX} and a gateway of the agent",
-                        payload.len()
-                    );
-                    return Err(RequestError::new(ErrorCode::InvalidRequest, message));
-                }
-                self.relay.send_datagram(payload, address);
-                Ok(Response::Ok)
+                self.relay_datagram(robot, address, payload)
             }
-            Request::GetLease {} => {
-                let lease = robot
-                    .export_lease()
-                    .filter(|_| robot.get_motion_mode(now).is_normal());
-                let lease = lease.ok_or_else(|| {
-                    RequestError::new(ErrorCode::NotReady, "robot has no unexpired lease")
-                })?;
-                Ok(Response::Lease {
-                    lease: lease.encode(),
-                })
-            }
+            Request::AnswerHolderChallenge { .. } => unreachable!("it needs a gateway"),
+            Request::GetPublicKey {} => Ok(Response::PublicKey {
+                public_key: self.holder.key.derive_public_key().into(),
+            }),
+            Request::GetLease {} => export_lease(robot, now).map(|lease| Response::Lease {
+                lease: lease.encode(),
+            }),
             Request::BeginContact { robot_id, .. } if robot_id == self.greeting.robot_id => {
                 Err(ContactError::OwnRobotId(robot_id).into())
             }
@@ -143,14 +163,28 @@ impl SharedAgent {
                 approaching,
             } => {
                 self.contacts_changed.notify_one();
-                let own_id = &self.greeting.robot_id;
                 let result =
                     agent.check_surroundings(now, own_id, &zone, &neighbours, &approaching);
-                agent
-                    .tracker
-                    .limit_causes
-                    .record_check(now, result.as_ref().ok());
+                let causes = &mut agent.tracker.limit_causes;
+                causes.record_check(now, result.as_ref().ok());
                 result.map(Response::Surroundings)
+            }
+            Request::CheckDetections {
+                time_us,
+                zone,
+                pose,
+                detections,
+            } => {
+                self.contacts_changed.notify_one();
+                let request = ScanRequest {
+                    time_us,
+                    zone: zone.as_deref(),
+                    pose: &pose,
+                    detections: &detections,
+                };
+                agent
+                    .check_detections(now, own_id, &request)
+                    .map(Response::Detections)
             }
             Request::AuthenticateMessage { robot_id, payload } => {
                 check_payload_size(&payload)?;
@@ -190,6 +224,25 @@ impl SharedAgent {
         }
     }
 
+    fn relay_datagram(
+        &self,
+        robot: &Robot,
+        address: SocketAddr,
+        payload: Vec<u8>,
+    ) -> Result<Response, RequestError> {
+        if payload.len() > DATAGRAM_SIZE_MAX
+            || !robot.iter_gateways().any(|gateway| gateway == address)
+        {
+            let message = format!(
+                "cannot relay {} bytes to address {address}, expected at most {DATAGRAM_SIZE_MAX} and a gateway of the agent",
+                payload.len()
+            );
+            return Err(RequestError::new(ErrorCode::InvalidRequest, message));
+        }
+        self.relay.send_datagram(payload, address);
+        Ok(Response::Ok)
+    }
+
     pub(super) fn handle_disconnect(&self, connection: ConnectionId) {
         let agent = &mut *self.lock();
         agent
@@ -197,6 +250,16 @@ impl SharedAgent {
             .end_contacts(&mut agent.robot, connection, |_| true);
         self.contacts_changed.notify_one();
     }
+}
+
+pub(super) fn export_lease(
+    robot: &Robot,
+    now: MonotonicTime,
+) -> Result<qlease_core::Lease, RequestError> {
+    let lease = robot
+        .export_lease()
+        .filter(|_| robot.get_motion_mode(now).is_normal());
+    lease.ok_or_else(|| RequestError::new(ErrorCode::NotReady, "robot has no unexpired lease"))
 }
 
 impl From<ContactError> for RequestError {
@@ -217,7 +280,11 @@ pub(super) struct Agent {
     /// Why the last write of the site and its gateways failed.
     pub(super) site_storage_error: Option<String>,
     pub(super) setup: SetupStatus,
+    /// The speed in force under the site's policy.
     pub(super) conservative_speed_m_s: f64,
+    /// The conservative speed in the robot's file, and the most to which a policy may raise it.
+    configured_speeds_m_s: [f64; 2],
+    pub(super) scans: ScanState,
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
     pub(super) site_map: SiteMapCache,
@@ -256,9 +323,26 @@ impl Agent {
     pub(super) fn apply_config(&mut self, config: &AgentConfig) {
         self.robot.set_observe_only(config.observe_only);
         self.reporter.is_observe_only = config.observe_only;
-        self.conservative_speed_m_s = config.robot.conservative_speed_m_s;
+        self.configured_speeds_m_s = [
+            config.robot.conservative_speed_m_s,
+            config.get_conservative_speed_max_m_s(),
+        ];
+        self.scans.settings.clone_from(&config.detections);
+        self.apply_policy();
         self.setup.site.clone_from(&config.site);
         self.setup.gateways.clone_from(&config.gateways);
+    }
+
+    /// Applies the policy of the newest lease within the bounds of the robot's file.
+    fn apply_policy(&mut self) {
+        let policy = self.robot.get_site_policy().copied().unwrap_or_default();
+        let [speed_m_s, speed_max_m_s] = self.configured_speeds_m_s;
+        let policy_speed_m_s = policy
+            .conservative_speed_mm_s
+            .map(|speed| f64::from(speed) / 1000.0);
+        self.conservative_speed_m_s =
+            policy_speed_m_s.map_or(speed_m_s, |speed| speed.min(speed_max_m_s));
+        self.scans.apply_policy(&policy, self.site_map.get_map());
     }
 
     pub(super) fn handle_datagram(
@@ -312,6 +396,7 @@ impl Agent {
                 request.selection,
             );
         }
+        self.apply_policy();
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
         let mut state = self.build_state(now);
@@ -379,6 +464,49 @@ impl Agent {
             .inspect_err(|_| self.zone_names.request_refresh(now))
     }
 
+    fn check_detections(
+        &mut self,
+        now: MonotonicTime,
+        own_id: &RobotId,
+        request: &ScanRequest,
+    ) -> Result<DetectionResult, RequestError> {
+        let scan = request
+            .validate(&self.scans.state.settings)
+            .inspect_err(|_| self.record_invalid_scan(now))?;
+        let peers = self.tracker.build_states(&self.robot, now);
+        let context = CheckContext {
+            now,
+            own_id,
+            conservative_speed_m_s: self.conservative_speed_m_s,
+            motion: self.get_motion(now),
+            zones: &self.build_zone_state(),
+        };
+        let result = context.check_detections(
+            &mut self.scans.matcher,
+            &self.scans.state,
+            (request, &scan),
+            peers.iter(),
+        );
+        // The pose is sent even if the zone is unknown, so that only this robot is slowed.
+        let result = result.inspect_err(|_| {
+            self.record_invalid_scan(now);
+            self.robot.set_pose(now, scan.get_time(), scan.get_pose());
+            self.zone_names.request_refresh(now);
+        })?;
+        self.tracker
+            .record_scan(&mut self.robot, now, &scan, &result.matches, result.reason);
+        self.scans.record_result(now, &scan, &result);
+        if self.reporter.is_observe_only {
+            self.scans.log_observations(now);
+        }
+        Ok(result)
+    }
+
+    fn record_invalid_scan(&mut self, now: MonotonicTime) {
+        self.robot.record_contact_gap();
+        self.tracker.limit_causes.record_check(now, None);
+    }
+
     fn list_admitted_zones(&self) -> Vec<ZoneId> {
         Vec::from_iter(
             self.robot
@@ -401,8 +529,13 @@ impl Agent {
     }
 
     fn get_motion(&self, now: MonotonicTime) -> Motion {
-        self.reporter
-            .convert_mode(now, self.robot.get_motion_mode(now))
+        let mut motion = self
+            .reporter
+            .convert_mode(now, self.robot.get_motion_mode(now));
+        motion.speed_limit_m_s = motion
+            .speed_limit_m_s
+            .and(Some(self.conservative_speed_m_s));
+        motion
     }
 
     fn build_state(&self, now: MonotonicTime) -> Update {
@@ -410,6 +543,7 @@ impl Agent {
             motion: self.get_motion(now),
             peers: self.tracker.build_states(&self.robot, now),
             zones: Some(self.build_zone_state()),
+            detections: Some(self.scans.state.clone().into()),
             conservative_speed_m_s: self.conservative_speed_m_s,
             slew_offset_us: self.slew_offset_us,
         }
@@ -433,6 +567,7 @@ impl Agent {
                 .or(self.site_storage_error.as_ref())
                 .cloned(),
             setup: self.setup.clone().into(),
+            detections: self.scans.build_status().map(Box::new),
             peers,
         }
     }

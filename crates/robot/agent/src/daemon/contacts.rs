@@ -36,6 +36,10 @@ pub struct ContactTracker {
     next_expiry: MonotonicTime,
     updated_at: MonotonicTime,
     pub(super) limit_causes: LimitCauses,
+    /// Since when every scan has had an unmatched detection that limits the speed.
+    pub(super) unmatched_since: Option<MonotonicTime>,
+    /// When that last made the robot try another gateway.
+    pub(super) gateway_changed_at: MonotonicTime,
 }
 
 struct Contact {
@@ -172,35 +176,36 @@ impl ContactTracker {
         now: MonotonicTime,
         robot_id: &RobotId,
     ) -> PeerState {
-        let lease = match self
-            .get_handle(robot_id)
-            .and_then(|handle| robot.get_peer_lease(now, handle))
-        {
-            Ok(lease) => lease,
-            Err(reason) => return reason.into(),
-        };
-        let reason = match robot.get_motion_mode(lease.valid_until) {
-            MotionMode::Normal { .. } => DistrustReason::NoKeyProof,
-            MotionMode::Conservative { .. } => DistrustReason::NoCertificate,
-        };
-        PeerState {
-            zones: lease.zones.iter().collect(),
-            valid_until_us: lease.valid_until,
-            reason,
+        match self.get_handle(robot_id) {
+            Ok(handle) => build_peer_state(robot, now, handle),
+            Err(reason) => reason.into(),
         }
     }
 
+    /// Builds the states of the contacts, and of the peers that have sent a pose.
     pub(super) fn build_states(
         &self,
         robot: &Robot,
         now: MonotonicTime,
     ) -> BTreeMap<RobotId, PeerState> {
-        self.contacts
+        let contacts = self
+            .contacts
             .iter()
-            .map(|Contact { robot_id, .. }| {
-                (robot_id.clone(), self.build_state(robot, now, robot_id))
-            })
-            .collect()
+            .map(|contact| (contact.handle, &contact.robot_id, None));
+        let located_peers = robot
+            .iter_located_peers()
+            .map(|(handle, robot_id, pose)| (handle, robot_id, Some(*pose)));
+        let mut states = BTreeMap::new();
+        for (handle, robot_id, pose) in contacts.chain(located_peers) {
+            states.insert(
+                robot_id.clone(),
+                PeerState {
+                    pose,
+                    ..build_peer_state(robot, now, handle)
+                },
+            );
+        }
+        states
     }
 
     fn find_index(&self, robot_id: &RobotId) -> Result<usize, usize> {
@@ -294,5 +299,22 @@ impl ContactTracker {
         for contact in self.contacts.extract_if(.., is_unused) {
             robot.end_contact(contact.handle);
         }
+    }
+}
+
+fn build_peer_state(robot: &Robot, now: MonotonicTime, handle: PeerHandle) -> PeerState {
+    let lease = match robot.get_peer_lease(now, handle) {
+        Ok(lease) => lease,
+        Err(reason) => return reason.into(),
+    };
+    let reason = match robot.get_motion_mode(lease.valid_until) {
+        MotionMode::Normal { .. } => DistrustReason::NoKeyProof,
+        MotionMode::Conservative { .. } => DistrustReason::NoCertificate,
+    };
+    PeerState {
+        zones: lease.zones.iter().collect(),
+        valid_until_us: lease.valid_until,
+        reason,
+        pose: None,
     }
 }

@@ -30,17 +30,37 @@ pub(super) struct LimitCauses(BTreeMap<Cause, Observation>);
 impl LimitCauses {
     /// Records the result of one check. An application applies the limit if there is none.
     pub(super) fn record_check(&mut self, now: MonotonicTime, result: Option<&Surroundings>) {
-        let untrusted = result
-            .iter()
-            .filter(|result| result.reason.is_none())
-            .flat_map(|result| &result.untrusted);
-        self.record_untrusted(now, untrusted.map(|neighbour| neighbour.robot_id.as_ref()));
-        let reason = match result.map(|surroundings| surroundings.reason) {
-            None => SurroundingsReason::InvalidCheck,
+        match result {
+            Some(result) => {
+                let robot_ids = result
+                    .untrusted
+                    .iter()
+                    .map(|neighbour| neighbour.robot_id.as_ref());
+                self.record_result(now, result.reason, robot_ids);
+            }
+            None => {
+                self.record_untrusted(now, std::iter::empty());
+                self.record_cause(now, (SurroundingsReason::InvalidCheck, None));
+            }
+        }
+    }
+
+    /// Records a valid check with its `reason` and its untrusted neighbours `robot_ids`.
+    pub(super) fn record_result<'a>(
+        &mut self,
+        now: MonotonicTime,
+        reason: Option<LimitReason>,
+        robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
+    ) {
+        self.record_untrusted(now, robot_ids.filter(|_| reason.is_none()));
+        let reason = match reason {
             // Without a lease every neighbour is untrusted, and the robot core reports the reason.
-            Some(None | Some(LimitReason::Motion(_))) => return,
-            Some(Some(LimitReason::ZoneNotAdmitted)) => SurroundingsReason::ZoneNotAdmitted,
-            Some(Some(LimitReason::ZoneNamesUnavailable)) => {
+            None | Some(LimitReason::Motion(_)) => return,
+            Some(LimitReason::StaleScan) => SurroundingsReason::InvalidCheck,
+            Some(LimitReason::ZoneNotAdmitted | LimitReason::OutsideZones) => {
+                SurroundingsReason::ZoneNotAdmitted
+            }
+            Some(LimitReason::ZoneNamesUnavailable | LimitReason::MapUnavailable) => {
                 SurroundingsReason::ZoneNamesUnavailable
             }
         };

@@ -3,8 +3,10 @@
 mod agent;
 mod contacts;
 mod download;
+mod holder;
 mod limit_causes;
 mod motion;
+mod scans;
 mod server;
 mod setup;
 mod site_map;
@@ -98,7 +100,12 @@ async fn run_daemon(
     let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
     let robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
     let (relay, relayed_datagrams) = SocketRelay::new();
-    let agent = Arc::new(SharedAgent::new(robot, &config, relay.clone()));
+    let agent = Arc::new(SharedAgent::new(
+        robot,
+        state.get_key(),
+        &config,
+        relay.clone(),
+    ));
     agent.lock().apply_config(&config);
     match state.read_site_map() {
         Ok(map) => map

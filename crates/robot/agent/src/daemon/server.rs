@@ -164,15 +164,15 @@ async fn serve_connection(
                 // After a decoding error, the stream of lines ends.
                 let Some(line) = line else { return Ok(()) };
                 let is_relaying = relayed_socket.is_some();
-                let response = line
+                let request = line
                     .map_err(|error| format!("expected a UTF-8 line of at most {REQUEST_SIZE_MAX} bytes: {error}"))
                     .and_then(|line| parse_request(agent, &line))
                     .map_err(|message| RequestError::new(ErrorCode::InvalidRequest, message))
                     .inspect(|request| if matches!(request, Request::RelayDatagram { .. }) {
                         relayed_socket.get_or_insert_with(|| agent.relay.open_socket());
-                    })
-                    .and_then(|request| agent.handle_request(read_monotonic_time(), connection, request))
-                    .unwrap_or_else(Response::Error);
+                    });
+                let response = async { agent.handle_request(connection, request?).await };
+                let response = response.await.unwrap_or_else(Response::Error);
                 if !is_relaying && matches!(response, Response::Error(_)) {
                     relayed_socket = None;
                 }
@@ -195,7 +195,7 @@ async fn serve_connection(
 fn parse_request(agent: &SharedAgent, line: &str) -> Result<Request, String> {
     serde_json::from_str(line).map_err(|error| {
         let value = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
-        if value["method"] == "check_surroundings" {
+        if value["method"] == "check_surroundings" || value["method"] == "check_detections" {
             let entries = value["neighbours"].as_array().into_iter().flatten();
             let neighbours = Vec::from_iter(entries.filter_map(|id| id.as_str()?.parse().ok()));
             let mut agent = agent.lock();
@@ -225,6 +225,10 @@ fn compute_changes(previous: &Update, current: &Update) -> Update {
         conservative_speed_m_s: current.conservative_speed_m_s,
         slew_offset_us: current.slew_offset_us,
         peers: ended.chain(changed).collect(),
+        detections: current
+            .detections
+            .clone()
+            .filter(|_| current.detections != previous.detections),
         zones: current
             .zones
             .clone()

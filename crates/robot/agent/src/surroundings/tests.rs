@@ -19,6 +19,7 @@ fn create_zones() -> ZoneState {
 
 fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
     let create_peer = |zone, deadline| PeerState {
+        pose: None,
         zones: vec![ZoneId(zone)],
         valid_until_us: MonotonicTime(deadline),
         reason: DistrustReason::NoKeyProof,

@@ -28,6 +28,8 @@ impl Fixture {
             trust_bundle_file: directory.path().join("bundle.toml"),
             state_directory: directory.path().to_owned(),
             observe_only: false,
+            conservative_speed_max_m_s: None,
+            detections: Default::default(),
             robot: RobotSettings {
                 conservative_speed_m_s: 0.2,
                 ..RobotSettings::default()

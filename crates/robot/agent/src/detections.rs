@@ -1,0 +1,238 @@
+//! The planner's check of anonymous detections. The agent, its library clients and the fleet simulator
+//! share it.
+//!
+//! Matching only selects whose verdict a detection gets, so the revocation bound (P3) carries over.
+
+use std::sync::Arc;
+
+use qlease_core::pose::PeerPose;
+use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap, SiteMapError, ZoneLocator};
+use qlease_core::{Digest, MonotonicTime, RobotId, ZoneSet, codec};
+use qlease_detection::{Detection, DetectionSettings, Matcher, OwnPose, SCAN_AGE_MAX, Scan};
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::{ErrorCode, LimitReason, NeighbourReason, PeerState, RequestError};
+use crate::surroundings::{CheckContext, validate_arguments};
+
+/// How fast the robot may move beside the objects of one scan.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DetectionResult {
+    /// The limit to apply, if there is one. It is never zero.
+    pub speed_limit_m_s: Option<f64>,
+    /// The first deadline of the scan, the lease and the trusted robots. Zero in conservative mode.
+    pub valid_until_us: MonotonicTime,
+    /// One entry for each detection, in the order of the request.
+    pub matches: Vec<Match>,
+    /// Why the limit applies even without a detection, or would if the agent were not observe-only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<LimitReason>,
+}
+
+/// What one detection is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Match {
+    /// The robot whose authenticated position it matches.
+    pub robot_id: Option<RobotId>,
+    /// Why it is not trusted, unless it is.
+    pub reason: Option<NeighbourReason>,
+    /// Whether it is a cause of the limit. The socket does not transmit it.
+    #[serde(skip)]
+    pub is_limiting: bool,
+    /// The end of the trust, or zero. The socket does not transmit it.
+    #[serde(skip)]
+    pub valid_until: MonotonicTime,
+}
+
+/// What a check of detections needs besides the state of `check_surroundings`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DetectionState {
+    /// The robot's settings, in which `separation_m` follows the site's policy.
+    pub settings: DetectionSettings,
+    /// The map that the site's policy names, once the agent has it.
+    pub map: Option<Arc<IndexedMap>>,
+}
+
+/// A site's map with its index. It serializes as the hexadecimal encoding of the map.
+#[derive(Debug)]
+pub struct IndexedMap {
+    pub(crate) hash: Digest,
+    map: SiteMap,
+    locator: ZoneLocator,
+}
+
+impl IndexedMap {
+    pub(crate) fn new(map: SiteMap) -> Result<Self, SiteMapError> {
+        Ok(Self {
+            hash: map.compute_hash(),
+            locator: ZoneLocator::new(&map)?,
+            map,
+        })
+    }
+}
+
+impl PartialEq for IndexedMap {
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash
+    }
+}
+
+impl Serialize for IndexedMap {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(codec::encode(&self.map), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for IndexedMap {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        let map = codec::decode(&bytes, SITE_MAP_SIZE_MAX + 1).map_err(serde::de::Error::custom)?;
+        Self::new(map).map_err(serde::de::Error::custom)
+    }
+}
+
+/// The arguments of one check. They serialize as [`Request::CheckDetections`](crate::protocol::Request).
+#[derive(Serialize)]
+#[serde(tag = "method", rename = "check_detections")]
+pub(crate) struct ScanRequest<'a> {
+    pub(crate) time_us: MonotonicTime,
+    pub(crate) zone: Option<&'a str>,
+    pub(crate) pose: &'a OwnPose,
+    pub(crate) detections: &'a [Detection],
+}
+
+impl<'a> ScanRequest<'a> {
+    pub(crate) fn validate(&self, settings: &DetectionSettings) -> Result<Scan<'a>, RequestError> {
+        self.zone
+            .map(|zone| validate_arguments(zone, 0))
+            .transpose()?;
+        Scan::new(self.time_us, self.pose, self.detections, settings)
+            .map_err(|error| RequestError::new(ErrorCode::InvalidRequest, error))
+    }
+}
+
+/// Gives each detection of `scan` the verdict of the peer that it provably shows. `check_peer` returns
+/// the end of the trust in a peer.
+pub fn match_detections<'a, Peer>(
+    matcher: &mut Matcher,
+    now: MonotonicTime,
+    scan: &Scan,
+    settings: &DetectionSettings,
+    peers: impl Iterator<Item = ((&'a RobotId, Peer), PeerPose)>,
+    check_peer: impl Fn(&RobotId, Peer) -> Result<MonotonicTime, NeighbourReason>,
+) -> Vec<Match> {
+    let is_current = scan.is_current(now);
+    let mut matches = Vec::from_iter(scan.get_detections().iter().map(|detection| {
+        let (is_robot, is_near) = (detection.class.is_robot(), scan.is_near(detection));
+        let reason = match (is_robot, is_current, is_near) {
+            (false, ..) => NeighbourReason::NotARobot,
+            (true, false, _) => NeighbourReason::StaleScan,
+            (true, true, false) => NeighbourReason::Distant,
+            (true, true, true) => NeighbourReason::Unmatched,
+        };
+        Match {
+            robot_id: None,
+            reason: Some(reason),
+            is_limiting: is_near
+                && (is_robot || settings.limiting_classes.contains(&detection.class)),
+            valid_until: MonotonicTime::ZERO,
+        }
+    }));
+    if is_current {
+        matcher.match_scan(
+            scan,
+            settings.separation_m,
+            peers,
+            |(robot_id, peer), index| {
+                let entry = &mut matches[index];
+                // An untrusted peer's claim to the same position must not slow the robot.
+                if entry.reason.is_some() {
+                    let result = check_peer(robot_id, peer);
+                    *entry = Match {
+                        robot_id: Some(robot_id.clone()),
+                        reason: result.err(),
+                        is_limiting: entry.is_limiting && result.is_err(),
+                        valid_until: result.unwrap_or_default(),
+                    };
+                }
+            },
+        );
+    }
+    matches
+}
+
+impl CheckContext<'_> {
+    /// Evaluates `request`, from which `scan` was validated.
+    pub(crate) fn check_detections<'a>(
+        &self,
+        matcher: &mut Matcher,
+        state: &DetectionState,
+        (request, scan): (&ScanRequest, &Scan),
+        peers: impl Iterator<Item = (&'a RobotId, &'a PeerState)>,
+    ) -> Result<DetectionResult, RequestError> {
+        let zones = match request.zone {
+            Some(name) => {
+                let zone = self.zones.find_zone(name)?;
+                zone.map(|zone| ZoneSet::from_iter([zone]))
+                    .ok_or(LimitReason::ZoneNamesUnavailable)
+            }
+            None => locate_zones(state, request.pose, scan),
+        };
+        let check_peer = |_: &RobotId, peer: &PeerState| {
+            let zones = zones.as_ref().or(Err(NeighbourReason::ZoneUnknown))?;
+            let mut verdicts = zones
+                .iter()
+                .map(|zone| self.check_peer(Some(peer), Some(zone)));
+            verdicts.try_fold(MonotonicTime::ZERO, |_, verdict| verdict)
+        };
+        let peers = peers.filter_map(|(robot_id, peer)| Some(((robot_id, peer), peer.pose?)));
+        let matches = match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
+
+        let is_admitted = |zone| self.zones.admitted.binary_search(&zone).is_ok();
+        let reason = match (self.motion.reason, &zones) {
+            (Some(reason), _) => Some(LimitReason::Motion(reason)),
+            _ if !scan.is_current(self.now) => Some(LimitReason::StaleScan),
+            (None, Err(reason)) => Some(*reason),
+            (None, Ok(zones)) => {
+                (!zones.iter().all(is_admitted)).then_some(LimitReason::ZoneNotAdmitted)
+            }
+        };
+        let has_cause = reason.is_some() || matches.iter().any(|entry| entry.is_limiting);
+        let limit = (has_cause && !self.zones.observe_only).then_some(self.conservative_speed_m_s);
+        let scan_time = if scan.is_current(self.now) {
+            scan.get_time()
+        } else {
+            self.now
+        };
+        let trusted = matches.iter().filter(|entry| entry.reason.is_none());
+        Ok(DetectionResult {
+            speed_limit_m_s: self.motion.speed_limit_m_s.or(limit),
+            valid_until_us: trusted.map(|entry| entry.valid_until).fold(
+                self.motion.valid_until_us.min(scan_time + SCAN_AGE_MAX),
+                Ord::min,
+            ),
+            matches,
+            reason,
+        })
+    }
+}
+
+/// Returns the zones, at least one, that the error bound of `pose` touches.
+fn locate_zones(
+    state: &DetectionState,
+    pose: &OwnPose,
+    scan: &Scan,
+) -> Result<ZoneSet, LimitReason> {
+    let locator = &state
+        .map
+        .as_ref()
+        .ok_or(LimitReason::MapUnavailable)?
+        .locator;
+    let zones =
+        locator.find_touched_zones(&pose.map, [pose.x, pose.y], scan.get_position_bound_m());
+    zones
+        .filter(|zones| !zones.is_empty())
+        .ok_or(LimitReason::OutsideZones)
+}
+
+#[cfg(test)]
+mod tests;
