@@ -21,6 +21,6 @@ pub use check::{CheckParameters, check_history};
 pub use decision::{Action, DecisionRecord, FinalState, Outcome};
 pub use history::{AcceptedHeader, History, LeaseSpan, NormalPeriod, TrustInterval, Withdrawal};
 pub use pool::{GrantSpan, PooledAttestation, SignaturePool};
-pub use recorder::{HistoryRecorder, LeaseObservation, TrustObservation};
+pub use recorder::{HistoryRecorder, LeaseObservation, MatchObservation, TrustObservation};
 pub use report::{CheckReport, Filter, RevocationTiming, Summary};
 pub use violation::{Promise, Violation, ViolationLog};

@@ -33,6 +33,21 @@ pub struct TrustObservation {
     pub valid_until_us: u64,
 }
 
+/// A detection that an honest robot trusted.
+#[derive(Clone, Copy, Debug)]
+pub struct MatchObservation {
+    /// The verdict for the robot that the detection was taken for.
+    pub trust: TrustObservation,
+    /// The robot that was truly detected.
+    pub detected_robot: u32,
+    /// The true distance between those two at the scan.
+    pub distance_m: f64,
+    /// The observer's `separation_m`.
+    pub separation_m: f64,
+    /// Whether all errors were within their declared bounds, as P6 assumes.
+    pub has_true_bounds: bool,
+}
+
 /// A certificate that an honest robot accepted, with the robot's own grant if it has one.
 #[derive(Clone, Copy, Debug)]
 pub struct LeaseObservation<'a> {
@@ -166,6 +181,31 @@ impl HistoryRecorder {
             self.history
                 .trust_intervals
                 .push(std::mem::replace(open, interval));
+        }
+    }
+
+    /// Records the verdict of a trusted detection, and checks its distance against P6. P3 covers the
+    /// admission of the verdict's target.
+    pub fn record_match(&mut self, observation: &MatchObservation) {
+        let MatchObservation {
+            trust,
+            detected_robot,
+            distance_m,
+            separation_m,
+            ..
+        } = observation;
+        self.record_trust(trust);
+        if observation.has_true_bounds && distance_m >= separation_m {
+            let description = format!(
+                "robot {} trusted robot {detected_robot} as robot {}, which was {distance_m:.3} m from it; separation_m is {separation_m}",
+                trust.observer, trust.target
+            );
+            self.history.violations.add_violation(
+                Promise::P6,
+                trust.site,
+                trust.checked_at_us,
+                description,
+            );
         }
     }
 

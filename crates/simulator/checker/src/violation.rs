@@ -23,6 +23,8 @@ pub enum Promise {
     P4,
     /// No robot is trusted after its last key proof has expired. P3 relies on this rule.
     R9,
+    /// A detection is trusted only if an admitted robot was within the separation of it.
+    P6,
 }
 
 /// One breach of a promise.

@@ -555,6 +555,26 @@ fn r9_ends_trust_three_seconds_after_its_target_stops() {
 }
 
 #[test]
+fn p6_needs_the_trusted_robot_within_the_separation_while_bounds_are_true() {
+    for (distance_m, has_true_bounds, expected) in [
+        (0.69, true, vec![]),
+        (0.7, true, vec![Promise::P6]),
+        (0.7, false, vec![]),
+    ] {
+        let mut recorder = HistoryRecorder::new([]);
+        recorder.record_lease(&create_lease(OBSERVER, 10_000));
+        recorder.record_match(&qlease_checker::MatchObservation {
+            trust: create_trust(10_000, 10_300),
+            detected_robot: 9,
+            distance_m,
+            separation_m: 0.7,
+            has_true_bounds,
+        });
+        assert_eq!(find_broken_promises(&recorder.finish()), expected);
+    }
+}
+
+#[test]
 fn r12_withdrawal_is_false_before_a_revocation_and_long_after_its_reinstatement() {
     for (at_ms, expected_count) in [(9999, 1), (10_001, 0), (23_800, 0), (23_801, 1)] {
         let mut recorder = HistoryRecorder::new([TARGET]);

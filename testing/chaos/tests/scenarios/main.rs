@@ -14,6 +14,7 @@ mod harness;
 mod instruments;
 mod known_failures;
 mod latency;
+mod motion;
 mod overload;
 mod smoke;
 mod stall_recovery;

@@ -167,7 +167,11 @@ fn compute_earliest_acknowledgement(scenario: &Scenario, time: RunTime) -> RunTi
 /// Refuses faults that no process of a distributed run would apply.
 pub(crate) fn check_distributed_faults(scenario: &Scenario) -> Result<(), ScenarioError> {
     for (index, fault) in scenario.faults.iter().enumerate() {
-        if fault.get_robot_selector().is_none() && !matches!(fault.kind, FaultKind::External { .. })
+        if fault.get_robot_selector().is_none()
+            && !matches!(
+                fault.kind,
+                FaultKind::External { .. } | FaultKind::Impostor { .. }
+            )
         {
             let reason = format!(
                 "`{}` needs a local run; cause it yourself and list it as `external`",

@@ -13,8 +13,9 @@ use qlease_robot::{
 use smallvec::SmallVec;
 
 use super::availability::Availability;
+use super::contact::VerdictSummary;
 use super::context::WorkerContext;
-use super::neighbours::{Neighbours, VerdictSummary};
+use super::neighbours::Neighbours;
 use super::robot::RobotProfile;
 use crate::metrics::{BootCurve, Counter, Latency, RenewalTracker};
 use crate::time::RunTime;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qlease_checker::TrustObservation;
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
-use qlease_robot::{PeerHandle, Robot, Verdict};
+use qlease_robot::{PairKeyRecord, PeerHandle, Robot, Verdict};
 
 use super::context::WorkerContext;
 use super::robot::RobotProfile;
@@ -14,7 +14,7 @@ use crate::time::RunTime;
 use crate::world::{Meeting, RobotIndex, World};
 
 /// A robot is degraded if it does not trust an eligible neighbour after this much contact.
-const GRACE_PERIOD: Duration = Duration::from_millis(500);
+pub(super) const GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) struct Contact {
     pub(super) peer: RobotIndex,
@@ -115,7 +115,13 @@ impl Contact {
         if trusted_until.is_some() && self.is_near() && self.awaits_first_trust {
             self.awaits_first_trust = false;
             let latency = now.duration_since(self.near_since);
-            self.record_trust_latency(context, profile, now, Some(latency));
+            record_trust_latency(
+                context,
+                profile,
+                self.peer,
+                self.near_since..now,
+                Some(latency),
+            );
         }
     }
 
@@ -128,26 +134,92 @@ impl Contact {
     ) {
         self.record_verdict(context, profile, now, None);
         if self.awaits_first_trust && self.get_grace_end() <= now {
-            self.record_trust_latency(context, profile, now, None);
+            record_trust_latency(context, profile, self.peer, self.near_since..now, None);
         }
     }
+}
 
-    /// Records `latency` if both robots were eligible throughout. `None` is infinite.
-    fn record_trust_latency(
-        &self,
-        context: &mut WorkerContext,
-        profile: &RobotProfile,
+/// The verdicts for near, eligible neighbours.
+pub(super) struct VerdictSummary {
+    /// Whether one is untrusted.
+    pub(super) is_limited: bool,
+    /// The trusted ones, after the grace period of their contact.
+    pub(super) trusted_count: u64,
+    /// The untrusted ones, after the grace period of their contact.
+    pub(super) distrusted_count: u64,
+    /// When a verdict expires or the grace period of an untrusted neighbour ends.
+    pub(super) valid_until: RunTime,
+}
+
+impl VerdictSummary {
+    /// `verdicts` has each near robot, the end of its grace period, and the end of the trust in it.
+    pub(super) fn new(
+        context: &WorkerContext,
         now: RunTime,
-        latency: Option<Duration>,
-    ) {
-        let (start, eligibility) = (self.near_since, &context.fleet.eligibility);
-        if [profile.index, self.peer]
-            .into_iter()
-            .all(|robot| eligibility.stays_eligible(robot, start..now))
-        {
-            context
-                .recorder
-                .record_latency(profile.site, Latency::ContactToTrust, start, latency);
+        verdicts: impl Iterator<Item = (RobotIndex, RunTime, Option<RunTime>)>,
+    ) -> Self {
+        let mut summary = Self {
+            is_limited: false,
+            trusted_count: 0,
+            distrusted_count: 0,
+            valid_until: RunTime::MAX,
+        };
+        for (peer, grace_end, trusted_until) in verdicts {
+            if let Some(deadline) = trusted_until {
+                summary.trusted_count += u64::from(grace_end <= now);
+                summary.valid_until = summary.valid_until.min(deadline);
+            } else if context.fleet.eligibility.is_eligible(peer, now) {
+                summary.is_limited = true;
+                if grace_end <= now {
+                    summary.distrusted_count += 1;
+                } else {
+                    summary.valid_until = summary.valid_until.min(grace_end);
+                }
+            }
         }
+        summary
+    }
+}
+
+/// Records `latency` if both robots were eligible throughout `period`. `None` is infinite.
+pub(super) fn record_trust_latency(
+    context: &mut WorkerContext,
+    profile: &RobotProfile,
+    peer: RobotIndex,
+    period: Range<RunTime>,
+    latency: Option<Duration>,
+) {
+    let eligibility = &context.fleet.eligibility;
+    if [profile.index, peer]
+        .into_iter()
+        .all(|robot| eligibility.stays_eligible(robot, period.clone()))
+    {
+        context.recorder.record_latency(
+            profile.site,
+            Latency::ContactToTrust,
+            period.start,
+            latency,
+        );
+    }
+}
+
+/// Gives `core` its pair key for `peer`, if its cache still has that after `meeting_count` meetings.
+pub(super) fn import_pair_key(
+    context: &mut WorkerContext,
+    profile: &RobotProfile,
+    core: &mut Robot,
+    peer: RobotIndex,
+    meeting_count: usize,
+) {
+    let (world, directory) = (&context.fleet.world, &context.fleet.directory);
+    let capacity = world.get_scenario().robot.get_cached_peer_count_max();
+    if world.has_cached_pair_key([profile.index, peer], capacity, meeting_count) {
+        let record = PairKeyRecord {
+            owner_key_hash: directory.get_key_hash(world, profile.index),
+            robot_id: directory.get_entry(peer).robot_id.clone(),
+            key_hash: directory.get_key_hash(world, peer),
+            secret: world.derive_pair_secret(profile.index, peer),
+        };
+        context.call_core(profile.site, || core.import_pair_key(&record));
     }
 }

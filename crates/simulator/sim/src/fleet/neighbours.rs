@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use qlease_agent::ContactTracker;
 use qlease_robot::Robot;
-use qlease_robot::peer::{PairKeyRecord, PeerHandle};
+use qlease_robot::peer::PeerHandle;
 use smallvec::SmallVec;
 
-use super::contact::Contact;
+use super::contact::{Contact, VerdictSummary, import_pair_key};
 use super::context::WorkerContext;
+use super::detector::Detector;
 use super::robot::RobotProfile;
 use crate::metrics::Counter;
 use crate::time::RunTime;
@@ -27,6 +28,8 @@ const IMPORT_LEAD_TIME: Duration = Duration::from_millis(200);
 pub(super) struct Neighbours {
     /// The agent's contacts, which send what those of a real robot send.
     tracker: ContactTracker,
+    /// Replaces the meetings and the contacts if robots have positions.
+    detector: Option<Box<Detector>>,
     meetings: Peekable<MeetingSchedule>,
     meeting_count: usize,
     /// The meetings whose pair keys are imported, and which the planner has not yet sensed.
@@ -36,22 +39,15 @@ pub(super) struct Neighbours {
     contacts: SmallVec<[Contact; INLINE_CONTACT_COUNT]>,
 }
 
-/// The verdicts for near, eligible neighbours.
-pub(super) struct VerdictSummary {
-    /// Whether one is untrusted.
-    pub(super) is_limited: bool,
-    /// The trusted ones, after the grace period of their contact.
-    pub(super) trusted_count: u64,
-    /// The untrusted ones, after the grace period of their contact.
-    pub(super) distrusted_count: u64,
-    /// When a verdict expires or the grace period of an untrusted neighbour ends.
-    pub(super) valid_until: RunTime,
-}
-
 impl Neighbours {
     pub(super) fn new(world: &World, robot: RobotIndex, now: RunTime) -> Self {
         Self {
             tracker: ContactTracker::default(),
+            detector: world
+                .get_scenario()
+                .motion
+                .as_ref()
+                .map(|motion| Detector::new(world, motion, robot, now).into()),
             meetings: world.schedule_meetings(robot, now).peekable(),
             meeting_count: 0,
             upcoming_meetings: VecDeque::new(),
@@ -60,7 +56,7 @@ impl Neighbours {
         }
     }
 
-    /// Senses the neighbours at `now` and checks them, like one call of `check_surroundings`.
+    /// Senses the neighbours at `now` and checks them, like one call of `check_surroundings` or `check_detections`.
     /// Returns whether the robot reports that a neighbour slows it.
     pub(super) fn check_surroundings(
         &mut self,
@@ -69,6 +65,24 @@ impl Neighbours {
         core: &mut Robot,
         now: RunTime,
     ) -> bool {
+        let monotonic = profile.read_clocks(context, now).monotonic;
+        match &mut self.detector {
+            Some(detector) => {
+                detector.check_detections(context, profile, (core, &mut self.tracker), now)
+            }
+            None => self.check_identities(context, profile, core, now),
+        }
+        context.call_core(profile.site, || self.tracker.advance_time(core, monotonic));
+        self.tracker.has_lasting_limit(monotonic)
+    }
+
+    fn check_identities(
+        &mut self,
+        context: &mut WorkerContext,
+        profile: &RobotProfile,
+        core: &mut Robot,
+        now: RunTime,
+    ) {
         self.import_pair_keys(context, profile, core, now);
         let has_changed = self.sense_contacts(context, profile, now);
         let monotonic = profile.read_clocks(context, now).monotonic;
@@ -98,8 +112,6 @@ impl Neighbours {
         let has_lease = core.get_motion_mode(monotonic).is_normal();
         self.tracker
             .record_untrusted(monotonic, untrusted_ids.filter(|_| has_lease));
-        context.call_core(profile.site, || self.tracker.advance_time(core, monotonic));
-        self.tracker.has_lasting_limit(monotonic)
     }
 
     /// Reads the verdicts of the contacts whose handle is unknown or satisfies `is_selected`.
@@ -138,32 +150,27 @@ impl Neighbours {
         context: &WorkerContext,
         now: RunTime,
     ) -> VerdictSummary {
-        let mut summary = VerdictSummary {
-            is_limited: false,
-            trusted_count: 0,
-            distrusted_count: 0,
-            valid_until: RunTime::MAX,
-        };
-        for contact in self.contacts.iter().filter(|contact| contact.is_near()) {
-            let grace_end = contact.get_grace_end();
-            if let Some(deadline) = contact.trusted_until {
-                summary.trusted_count += u64::from(grace_end <= now);
-                summary.valid_until = summary.valid_until.min(deadline);
-            } else if context.fleet.eligibility.is_eligible(contact.peer, now) {
-                summary.is_limited = true;
-                if grace_end <= now {
-                    summary.distrusted_count += 1;
-                } else {
-                    summary.valid_until = summary.valid_until.min(grace_end);
-                }
-            }
+        if let Some(detector) = &self.detector {
+            return detector.summarize_verdicts(context, now);
         }
-        summary
+        let contacts = self.contacts.iter().filter(|contact| contact.is_near());
+        VerdictSummary::new(
+            context,
+            now,
+            contacts.map(|contact| (contact.peer, contact.get_grace_end(), contact.trusted_until)),
+        )
     }
 
     /// Counts the trusted ones among the admitted neighbours that should be trusted by `now`, and
     /// all of them.
     pub(super) fn count_trusted(&self, context: &WorkerContext, now: RunTime) -> (u32, u32) {
+        if let Some(detector) = &self.detector {
+            let summary = detector.summarize_verdicts(context, now);
+            return (
+                summary.trusted_count as u32,
+                (summary.trusted_count + summary.distrusted_count) as u32,
+            );
+        }
         let admitted = self.contacts.iter().filter(|contact| {
             contact.get_grace_end() <= now && context.fleet.eligibility.is_admitted(contact.peer)
         });
@@ -214,18 +221,7 @@ impl Neighbours {
     ) {
         let horizon = now + self.notice + IMPORT_LEAD_TIME;
         while let Some(meeting) = self.meetings.next_if(|meeting| meeting.start <= horizon) {
-            let (peer, world, directory) =
-                (meeting.peer, &context.fleet.world, &context.fleet.directory);
-            let capacity = world.get_scenario().robot.get_cached_peer_count_max();
-            if world.has_cached_pair_key([profile.index, peer], capacity, self.meeting_count) {
-                let record = PairKeyRecord {
-                    owner_key_hash: directory.get_key_hash(world, profile.index),
-                    robot_id: directory.get_entry(peer).robot_id.clone(),
-                    key_hash: directory.get_key_hash(world, peer),
-                    secret: world.derive_pair_secret(profile.index, peer),
-                };
-                context.call_core(profile.site, || core.import_pair_key(&record));
-            }
+            import_pair_key(context, profile, core, meeting.peer, self.meeting_count);
             self.meeting_count += 1;
             self.upcoming_meetings.push_back(meeting);
         }

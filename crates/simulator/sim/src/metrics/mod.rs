@@ -60,6 +60,8 @@ pub(crate) enum Counter {
     SettledChecks,
     /// Those of [`Self::SettledChecks`] that were not trusting.
     DistrustingChecks,
+    /// Near detections of impostors by admitted robots.
+    ImpostorDetections,
     RobotCpuNs,
 }
 
@@ -68,6 +70,8 @@ pub(crate) enum Counter {
 pub(crate) enum Latency {
     Renewal,
     ContactToTrust,
+    /// One sample for each trusted one of [`Counter::ImpostorDetections`]: how long that trust has lasted.
+    ImpostorTrust,
     DecisionAck,
 }
 

@@ -40,6 +40,9 @@ pub struct Figures {
     pub contact_to_trust_p99_ms: Milliseconds,
     pub trust_after_submit_p99_ms: Milliseconds,
     pub slowdown_after_submit_p99_ms: Milliseconds,
+    pub impostor_detection_count: u64,
+    pub trusted_impostor_ppm: f64,
+    pub impostor_trust_max_ms: Milliseconds,
     pub recovery_ms: Milliseconds,
     pub renewal_count: u64,
     pub scheduled_renewal_count: u64,
@@ -78,6 +81,7 @@ impl FigureSource<'_> {
         let [start, end] = [period.start, period.end].map(|time| self.clock.to_wall_time(time).0);
         // A violation during the warm-up or after the last fault counts for the whole run too.
         let checked_period = (window != Periods::WHOLE_RUN).then_some(start..end);
+        let impostor_detection_count = aggregate.get_count(Counter::ImpostorDetections);
         Figures {
             renewal_p50_ms: get_quantile(Latency::Renewal, 0.5),
             renewal_p99_ms: get_quantile(Latency::Renewal, 0.99),
@@ -108,6 +112,10 @@ impl FigureSource<'_> {
             slowdown_after_submit_p99_ms: self.compute_revocation_p99(site, window, |revocation| {
                 self.find_slowdown_if_connected(revocation)
             }),
+            impostor_detection_count,
+            trusted_impostor_ppm: 1e6 * count_samples(Latency::ImpostorTrust) as f64
+                / impostor_detection_count.max(1) as f64,
+            impostor_trust_max_ms: get_quantile(Latency::ImpostorTrust, 1.0),
             recovery_ms: self.compute_recovery(site, window),
             renewal_count: aggregate.get_count(Counter::Renewals),
             scheduled_renewal_count: count_samples(Latency::Renewal),

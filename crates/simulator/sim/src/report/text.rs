@@ -11,7 +11,7 @@ impl Report {
         let (fleet, generator) = (&self.run.fleet, &self.generator);
         let safety = &fleet.safety;
         let server_cpu = fleet.server_cpu_us_per_renewal.map(|cpu_us| format!("{cpu_us:.1} us per renewal"));
-        vec![
+        let mut figures = vec![
             ("run", format!("{} robots, {} sites, {} s on {}, seed {}", self.robot_count, self.run.sites.len(), self.duration_s, self.network, self.seed)),
             ("work", format!("{} renewals ({} missing), {} peer checks, {} revocations", fleet.renewal_count, fleet.missing_renewal_count, fleet.peer_check_count, safety.revocation_count)),
             ("renewal", format!("p50 {}, p99 {} (worst site {}), max {}", fleet.renewal_p50_ms, fleet.renewal_p99_ms, self.run.worst_site_renewal_p99_ms, fleet.renewal_max_ms)),
@@ -27,7 +27,11 @@ impl Report {
             ("server CPU", server_cpu.unwrap_or_else(|| "not measured".into())),
             ("generator", format!("{:.2} cores in {} threads, lag p99 {}", generator.cpu_cores, generator.thread_count, generator.lag_p99_ms)),
             ("violations", safety.violation_count.to_string()),
-        ]
+        ];
+        if fleet.impostor_detection_count > 0 {
+            figures.push(("impostors", format!("{} near detections, {:.1} in a million trusted, for at most {}", fleet.impostor_detection_count, fleet.trusted_impostor_ppm, fleet.impostor_trust_max_ms)));
+        }
+        figures
     }
 }
 

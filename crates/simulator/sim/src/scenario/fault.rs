@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use serde::Deserialize;
 
+use super::Attack;
 use crate::time::RunTime;
 
 /// The values of `kind` that [`FaultKind`] parses. Others belong to an [`crate::Extension`].
-pub(crate) const BUILT_IN_KINDS: [&str; 11] = [
+pub(crate) const BUILT_IN_KINDS: [&str; 12] = [
     "kill",
     "pause",
     "restart_all",
@@ -18,6 +19,7 @@ pub(crate) const BUILT_IN_KINDS: [&str; 11] = [
     "crowd_robots",
     "isolate_robots",
     "limit_radio",
+    "impostor",
     "external",
 ];
 
@@ -104,6 +106,13 @@ pub enum FaultKind {
         site: Option<String>,
         /// The part that remains.
         capacity_percent: f64,
+    },
+    /// Revokes robots, which then try to be taken for admitted ones. It needs a `motion` table.
+    Impostor {
+        /// The impostors.
+        robots: RobotSelector,
+        /// What they do.
+        attack: Attack,
     },
     /// A fault that something other than the simulator causes. It only marks the report.
     External {

@@ -2,6 +2,7 @@
 
 mod decisions;
 mod fault;
+mod motion;
 mod validate;
 
 use std::fmt::Display;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use decisions::{Burst, DecisionKind, DecisionMix, DecisionWorkload};
 pub(crate) use fault::BUILT_IN_KINDS;
 pub use fault::{Fault, FaultKind, GatewaySelector, RobotSelector};
+pub use motion::{Attack, Layout, Motion, Noise};
 pub use validate::ScenarioError;
 
 /// A fleet, its workload and its faults. All times are seconds of measured time.
@@ -36,6 +38,8 @@ pub struct Scenario {
     pub sites: Vec<Site>,
     /// How robots meet.
     pub neighbours: Neighbours,
+    /// Gives robots positions, from which their meetings then follow.
+    pub motion: Option<Motion>,
     /// The errors of robot clocks.
     pub clocks: Clocks,
     /// The scheduled faults.
@@ -102,6 +106,7 @@ impl Default for Scenario {
             network: NetworkConfig::default(),
             sites: Vec::new(),
             neighbours: Neighbours::default(),
+            motion: None,
             clocks: Clocks::default(),
             faults: Vec::new(),
             decisions: DecisionWorkload::default(),

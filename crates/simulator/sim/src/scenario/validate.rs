@@ -16,6 +16,9 @@ const ROBOT_COUNT_MAX: f64 = 4e6;
 /// Bounds the decision plan, which every shard holds in memory.
 const DECISION_COUNT_MAX: f64 = 1e7;
 
+/// In robot-seconds. The trajectories then take 1 GB.
+const MOTION_DURATION_MAX_S: f64 = 5e6;
+
 /// An invalid scenario value.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{key}: {reason}")]
@@ -109,6 +112,7 @@ impl Scenario {
             .map_err(|error| ScenarioError::new("robot", error))?;
         self.validate_sites()?;
         self.validate_decisions()?;
+        self.validate_motion()?;
         check_each("clocks.groups", &clocks.groups, |group| {
             self.validate_robot_selector(&group.robots)
         })?;
@@ -186,6 +190,40 @@ impl Scenario {
         })
     }
 
+    fn validate_motion(&self) -> Check {
+        let Some(motion) = &self.motion else {
+            return Ok(());
+        };
+        let robot_count: f64 = self.list_site_sizes("sites", None)?.iter().sum();
+        let duration_s = self.fleet.boot_spread_s + self.fleet.warm_up_s + self.duration_s + 10.0;
+        check_range(
+            "robot-seconds of motion",
+            robot_count * duration_s,
+            0.0..=MOTION_DURATION_MAX_S,
+        )?;
+        check_range("motion.noise_factor", motion.noise_factor, 0.0..=10.0)?;
+        check_range(
+            "motion.position_sigma_m",
+            motion.get_position_sigma_m(),
+            0.0..=10.0,
+        )?;
+        check_range(
+            "motion.detection_sigma_m",
+            motion.detection_sigma_m,
+            0.0..=10.0,
+        )?;
+        check_range(
+            "motion.stop_interval_s",
+            motion.stop_interval_s,
+            1.0..=f64::INFINITY,
+        )?;
+        check_range("motion.proxied_percent", motion.proxied_percent, 0.0..=0.0)?;
+        motion
+            .create_settings()
+            .validate()
+            .map_err(|error| ScenarioError::new("motion", error))
+    }
+
     fn validate_fault(&self, fault: &Fault) -> Check {
         check_range("at_s", fault.at_s, 0.0..=self.duration_s)?;
         check_range(
@@ -196,7 +234,20 @@ impl Scenario {
         if let Some(selector) = fault.get_robot_selector() {
             return self.validate_robot_selector(selector);
         }
+        if let FaultKind::Impostor { robots, .. } = &fault.kind {
+            self.motion.as_ref().ok_or(ScenarioError::new(
+                "kind",
+                "an impostor needs a `motion` table",
+            ))?;
+            return self.validate_robot_selector(robots);
+        }
         if let FaultKind::CrowdRobots { robots, mean_count } = &fault.kind {
+            if self.motion.is_some() {
+                return Err(ScenarioError::new(
+                    "kind",
+                    "a crowd has no positions, so it excludes `motion`",
+                ));
+            }
             check_range("mean_count", *mean_count, 0.0..=100.0)?;
             return self.validate_robot_selector(robots);
         }

@@ -5,6 +5,8 @@
 mod clock;
 mod contacts;
 mod eligibility;
+mod impostors;
+mod motion;
 mod plan;
 mod random;
 
@@ -14,12 +16,15 @@ use std::time::Duration;
 use qlease_checker::CheckParameters;
 use qlease_core::{Digest, RobotId, ZoneId, ZoneSet};
 use qlease_robot::RobotKey;
+use rayon::prelude::*;
 
 pub(crate) use clock::RobotClock;
 use contacts::ContactModel;
 pub(crate) use contacts::{Meeting, MeetingSchedule};
 pub use eligibility::Eligibility;
+pub(crate) use motion::{Trajectories, compute_segment_distance};
 pub(crate) use plan::PlannedDecision;
+pub(crate) use random::RandomStream;
 use random::{RandomField, Stream, ZipfTable};
 
 use crate::scenario::{
@@ -49,6 +54,8 @@ pub struct World {
     site_robots: Vec<Range<RobotIndex>>,
     site_zone_tables: Vec<ZipfTable>,
     decisions: Vec<PlannedDecision>,
+    /// By site, if the scenario has `motion`.
+    trajectories: Vec<Trajectories>,
 }
 
 impl World {
@@ -64,14 +71,59 @@ impl World {
             // The last zone is the spare one, unless it is the only one.
             site_zone_tables.push(ZipfTable::new(usize::from(site.zone_count - 1).max(1), 1.0));
         }
-        let decisions = plan::plan_decisions(&scenario, field, &site_robots);
-        Ok(Self {
+        let mut world = Self {
             scenario,
             field,
             site_robots,
             site_zone_tables,
-            decisions,
-        })
+            decisions: Vec::new(),
+            trajectories: Vec::new(),
+        };
+        let impostors = world.scenario.faults.iter().flat_map(|fault| {
+            let robots = match &fault.kind {
+                FaultKind::Impostor { robots, .. } => Some(world.select_robots(robots)),
+                _ => None,
+            };
+            robots
+                .into_iter()
+                .flatten()
+                .map(|robot| (fault.get_period().start, robot))
+        });
+        world.decisions =
+            plan::plan_decisions(&world.scenario, field, &world.site_robots, impostors);
+        if let Some(motion) = &world.scenario.motion {
+            let start = RunTime::ZERO - world.get_lead_time();
+            let period = start..world.get_observation_end(world.get_drain_end());
+            let sites = world.site_robots.par_iter().map(|robots| {
+                let random = RandomStream::new(field, Stream::Routes, robots.start.into(), 0);
+                Trajectories::new(motion, robots.clone(), period.clone(), random)
+            });
+            world.trajectories = sites.collect();
+        }
+        Ok(world)
+    }
+
+    /// Returns the true positions in `site` of a scenario that has `motion`.
+    pub(crate) fn get_trajectories(&self, site: usize) -> &Trajectories {
+        &self.trajectories[site]
+    }
+
+    /// Creates the source of the sensor errors of `robot` from its boot at `boot_time`.
+    pub(crate) fn create_noise_stream(
+        &self,
+        robot: RobotIndex,
+        boot_time: RunTime,
+    ) -> RandomStream {
+        RandomStream::new(self.field, Stream::Noise, robot.into(), boot_time.0 as u64)
+    }
+
+    /// Returns the robot of `site` for which [`Self::get_robot_id`] gives `robot_id`.
+    pub(crate) fn find_robot(&self, site: usize, robot_id: &RobotId) -> Option<RobotIndex> {
+        let suffix = robot_id
+            .as_str()
+            .strip_prefix(&self.scenario.sites[site].name)?;
+        self.get_site_robots(site)
+            .nth(suffix.strip_prefix('-')?.parse().ok()?)
     }
 
     /// Returns the scenario.

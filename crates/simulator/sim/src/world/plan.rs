@@ -33,6 +33,8 @@ struct Slot {
     kind: DecisionKind,
     candidates: Range<RobotIndex>,
     is_burst: bool,
+    /// Whether the only candidate is an impostor, which no later decision reinstates.
+    is_final: bool,
 }
 
 struct Planner<'a> {
@@ -50,6 +52,7 @@ pub(super) fn plan_decisions(
     scenario: &Scenario,
     field: RandomField,
     site_robots: &[Range<RobotIndex>],
+    impostors: impl Iterator<Item = (RunTime, RobotIndex)>,
 ) -> Vec<PlannedDecision> {
     let mut planner = Planner {
         scenario,
@@ -61,11 +64,25 @@ pub(super) fn plan_decisions(
         revoked: BTreeSet::new(),
         in_spare_zone: BTreeSet::new(),
     };
-    planner
-        .list_slots()
-        .iter()
-        .filter_map(|slot| planner.fill_slot(slot))
-        .collect()
+    let mut slots = planner.list_slots();
+    slots.extend(impostors.map(|(at, robot)| Slot {
+        at,
+        kind: DecisionKind::Revoke,
+        candidates: robot..robot + 1,
+        is_burst: true,
+        is_final: true,
+    }));
+    slots.sort_by_key(|slot| slot.at);
+    let decisions = slots.iter().filter_map(|slot| {
+        let decision = planner.fill_slot(slot);
+        if slot.is_final {
+            planner
+                .last_targeted_at
+                .insert(slot.candidates.start, RunTime::MAX);
+        }
+        decision
+    });
+    decisions.collect()
 }
 
 impl Planner<'_> {
@@ -84,6 +101,7 @@ impl Planner<'_> {
                 kind: self.sample_kind(),
                 candidates: fleet.clone(),
                 is_burst: false,
+                is_final: false,
             });
         }
         for burst in &workload.bursts {
@@ -97,9 +115,9 @@ impl Planner<'_> {
                 kind: burst.kind,
                 candidates: site.map_or(&fleet, |site| &self.site_robots[site]).clone(),
                 is_burst: true,
+                is_final: false,
             }));
         }
-        slots.sort_by_key(|slot| slot.at);
         slots
     }
 

@@ -1,5 +1,7 @@
 //! Random values that are pure functions of the seed, so that any shard can compute any of them.
 
+use qlease_detection::Vector;
+
 /// Separates the uses of one seed.
 #[derive(Clone, Copy)]
 pub(crate) enum Stream {
@@ -15,6 +17,9 @@ pub(crate) enum Stream {
     Decisions,
     ContactModel,
     CachedPairKey,
+    Routes,
+    Noise,
+    Victims,
 }
 
 /// A counter-based generator: SplitMix64's finalizer applied to each coordinate in turn.
@@ -35,6 +40,29 @@ impl RandomField {
     /// Returns a value that is uniform in `[0, 1)`.
     pub(crate) fn sample_fraction(self, stream: Stream, first: u64, second: u64) -> f64 {
         (self.sample_u64(stream, first, second) >> 11) as f64 / (1u64 << 53) as f64
+    }
+}
+
+/// Consecutive values of one part of a [`RandomField`].
+#[derive(Debug)]
+pub(crate) struct RandomStream(u64);
+
+impl RandomStream {
+    pub(super) fn new(field: RandomField, stream: Stream, first: u64, second: u64) -> Self {
+        Self(field.sample_u64(stream, first, second))
+    }
+
+    /// Returns a value that is uniform in `[0, 1)`.
+    pub(crate) fn sample_fraction(&mut self) -> f64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        (mix_bits(self.0) >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Returns two independent standard normal values, by the Box-Muller transform.
+    pub(crate) fn sample_normal_pair(&mut self) -> Vector {
+        let radius = (-2.0 * (1.0 - self.sample_fraction()).ln()).sqrt();
+        let (sine, cosine) = (self.sample_fraction() * std::f64::consts::TAU).sin_cos();
+        Vector(cosine, sine) * radius
     }
 }
 

@@ -1,0 +1,65 @@
+//! P6 and limited time in `scenarios/motion`, in virtual time.
+
+use crate::harness::{Report, Scenario};
+
+fn run_motion(name: &str, overrides: &str) -> Report {
+    let overrides = format!("virtual_time = true\n{overrides}");
+    Scenario::read_file(&format!("motion/{name}"), &overrides).run_without_violation()
+}
+
+#[test]
+fn honest_robots_are_rarely_limited_within_their_share_of_the_radio() {
+    for (name, limited_percent_max) in [("aisles", 0.1), ("grid", 0.2)] {
+        let report = run_motion(name, "duration_s = 30");
+        report.assert_at_least("contact_count", 2000.0);
+        report.assert_at_most("limited_percent", limited_percent_max);
+        report.assert_at_most("airtime_us_per_robot_s", 1875.0);
+        report.assert_at_most("worst_site_renewal_p99_ms", 300.0);
+    }
+}
+
+#[test]
+fn p6_no_impostor_is_trusted_while_errors_are_within_their_bounds() {
+    let report = run_motion("impostors", "duration_s = 25");
+    for attack in ["pass", "tailgate", "swap"] {
+        report.assert_at_least(
+            &format!("sites/{attack}/impostor_detection_count"),
+            20_000.0,
+        );
+    }
+    report.assert_at_most("trusted_impostor_ppm", 0.0);
+    report.assert_at_most("limited_percent", 0.2);
+}
+
+#[test]
+fn overstated_separation_shows_as_trusted_impostors() {
+    let report = run_motion("impostors", "duration_s = 6\nmotion.separation_m = 1.3");
+    report.assert_at_least("sites/swap/trusted_impostor_ppm", 1000.0);
+    report.assert_at_least("impostor_trust_max_ms", 100.0);
+}
+
+#[test]
+fn p6_lying_gateways_get_no_impostor_trusted() {
+    let faults = "faults = [
+      { at_s = 0.0, kind = 'impostor', robots = { count = 100 }, attack = 'swap' },
+      { at_s = 3.0, kind = 'byzantine_gateways', gateways = [{}], behaviours = ['false_poses'], duration_s = 4.0 },
+      { at_s = 7.0, kind = 'byzantine_gateways', gateways = [{}], behaviours = ['delay_deliveries'] },
+    ]";
+    let report = run_motion(
+        "aisles",
+        &format!("duration_s = 12\nmotion.noise = 'bounded'\n{faults}"),
+    );
+    report.assert_at_least("impostor_detection_count", 10_000.0);
+    report.assert_at_least("limited_percent", 1.0);
+    report.assert_at_most("trusted_impostor_ppm", 0.0);
+}
+
+#[test]
+fn robots_leave_a_gateway_that_introduces_false_peers() {
+    let overrides = "duration_s = 24
+      windows = [{ name = 'late', from_s = 16, to_s = 24 }]
+      faults = [{ at_s = 0.0, kind = 'byzantine_gateways', gateways = [{ index = 0 }], behaviours = ['false_introductions'] }]";
+    let report = run_motion("aisles", overrides);
+    report.assert_at_most("windows/late/limited_percent", 10.0);
+    report.assert_at_most("windows/late/conservative_percent", 0.01);
+}
