@@ -20,7 +20,8 @@ set_target_properties(qlease::qlease PROPERTIES
   INTERFACE_INCLUDE_DIRECTORIES "${CMAKE_CURRENT_SOURCE_DIR}/include")
 
 if(PROJECT_IS_TOP_LEVEL)
-  foreach(source examples/check_peer.c ../../benchmarks/bindings/benchmark.c tests/api_test.c)
+  foreach(source examples/check_peer.c ../../benchmarks/bindings/benchmark.c
+          ../../benchmarks/bindings/detections.c tests/api_test.c)
     cmake_path(GET source STEM name)
     add_executable(${name} ${source})
     target_compile_options(${name} PRIVATE -O2 -Wall -Wextra -Werror)
