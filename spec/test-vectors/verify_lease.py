@@ -179,6 +179,9 @@ def verify_lease(lease: bytes, bundle: Bundle, wall_time_us: int) -> int:
         wall_time_us + 1000 * bundle["timing"]["drift_allowance_ms"] < expiries[-quorum_size],
         "expired",
     )
+    timing = bundle["timing"]
+    lifetime_max_ms = timing["lease_duration_ms"] + timing["drift_allowance_ms"] + 50
+    require(expiries[-quorum_size] <= wall_time_us + 1000 * lifetime_max_ms, "issued_in_future")
     return expiries[-quorum_size]
 
 
