@@ -22,6 +22,9 @@ Three things differ from the model:
 each sum to at most five combined sigma, so that is the hard bound. The property test puts every error on it. It fails without any one of the three
 acceleration terms, with two sigma, and with the better end of the interval. With the gate disabled, the checker counted 15,479 violations in 5 s.
 
+Tracks also need the separation itself to be true. With 1.3 m declared for robots of 0.7 m, half of the impostors' detections were trusted, and a track that
+began at an impostor followed it to 1.39 m from the peer. So the separation is one of P6's assumptions, and a policy can raise it only to the robot's own limit.
+
 ## Introductions
 
 The first runs over the real exchange limited robots for 1.0% of the time in aisles and 6.3% on the grid, against 1.5 and 0.7 with an ideal carrier. Nine

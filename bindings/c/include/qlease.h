@@ -69,7 +69,7 @@ typedef enum QleaseStatus {
 // A request for entry in progress, for one thread at a time. It holds a connection to the agent.
 typedef struct QleaseChallenge QleaseChallenge;
 
-// A client of one agent. It owns a thread, which reconnects after a restart of the agent.
+// A client of one agent. It owns two threads, and reconnects after a restart of the agent.
 typedef struct QleaseClient QleaseClient;
 
 // A holder challenge in progress, for one thread at a time.

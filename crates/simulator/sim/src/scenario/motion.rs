@@ -90,9 +90,12 @@ impl Motion {
             .unwrap_or(self.select_value(0.03, 0.01))
     }
 
-    /// Returns whether every error is within the bounds that P6 assumes.
+    /// Returns whether every error and the separation are within the bounds that P6 assumes.
     pub(crate) fn has_true_bounds(&self) -> bool {
-        self.noise == Noise::Bounded && self.noise_factor <= 1.0
+        let is_separation_true = self
+            .separation_m
+            .is_none_or(|separation_m| separation_m <= self.get_body_size_m());
+        self.noise == Noise::Bounded && self.noise_factor <= 1.0 && is_separation_true
     }
 
     /// Returns the settings of each robot's agent.
