@@ -187,13 +187,7 @@ impl SharedAgent {
                     .map(Response::Detections)
             }
             Request::AuthenticateMessage { robot_id, payload } => {
-                check_payload_size(&payload)?;
-                let handle = contacts.get_handle(&robot_id).map_err(MessageError::from);
-                let result =
-                    handle.and_then(|handle| robot.authenticate_message(now, handle, &payload));
-                let MessageAuthenticator(authenticator) =
-                    result.map_err(|error| RequestError::new(ErrorCode::NotReady, error))?;
-                Ok(Response::Authenticator { authenticator })
+                agent.authenticate_message(now, &robot_id, &payload)
             }
             Request::VerifyMessage {
                 robot_id,
@@ -500,6 +494,24 @@ impl Agent {
             self.scans.log_observations(now);
         }
         Ok(result)
+    }
+
+    fn authenticate_message(
+        &mut self,
+        now: MonotonicTime,
+        robot_id: &RobotId,
+        payload: &[u8],
+    ) -> Result<Response, RequestError> {
+        check_payload_size(payload)?;
+        let handle = self
+            .tracker
+            .get_handle(robot_id)
+            .map_err(MessageError::from);
+        let result =
+            handle.and_then(|handle| self.robot.authenticate_message(now, handle, payload));
+        let MessageAuthenticator(authenticator) =
+            result.map_err(|error| RequestError::new(ErrorCode::NotReady, error))?;
+        Ok(Response::Authenticator { authenticator })
     }
 
     fn record_invalid_scan(&mut self, now: MonotonicTime) {
