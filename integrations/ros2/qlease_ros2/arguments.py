@@ -15,6 +15,11 @@ DOMAIN_ID_MAX = 232
 TOPIC_OPTIONS = (
     "zone_input",
     "neighbour_input",
+    "odometry_input",
+    "detection_input",
+    "covariance_input",
+    "tf_input",
+    "tf_static_input",
     "verdict_output",
     "diagnostics_output",
     "limit_input",
@@ -34,6 +39,16 @@ def parse_arguments(command_line: Sequence[str]) -> argparse.Namespace:
         parser.error("--limit-input requires --state-file")
     if arguments.neighbour_input and not (arguments.zone or arguments.zone_input):
         parser.error("--neighbour-input requires --zone-input or --zone")
+    if arguments.odometry_input and arguments.neighbour_input:
+        parser.error("--odometry-input and --neighbour-input exclude each other")
+    for option, required in [
+        ("odometry_input", "localisation_sigma"),
+        ("detection_input", "odometry_input"),
+        ("detection_input", "detection_sigma"),
+        ("covariance_input", "odometry_input"),
+    ]:
+        if getattr(arguments, option) and not getattr(arguments, required):
+            parser.error(f"--{option} requires --{required}".replace("_", "-"))
     try:
         names = parse_ros_arguments(ros_arguments, vars(arguments))
     except ValueError as error:
@@ -134,7 +149,32 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument(
         "--state-file", type=Path, help="remembers the limit sources across restarts"
     )
+    add_scan_options(parser)
     return parser
+
+
+def add_scan_options(parser: argparse.ArgumentParser) -> None:
+    group = parser.add_argument_group("detections")
+    for option, default, description in [
+        ("--odometry-input", None, "Odometry topic of the footprint's centre"),
+        ("--detection-input", None, "Detection3DArray topic with all near objects"),
+        ("--covariance-input", None, "PoseWithCovarianceStamped topic of the localisation"),
+        ("--tf-input", "/tf", "default: %(default)s"),
+        ("--tf-static-input", "/tf_static", "default: %(default)s"),
+        ("--map-frame", "map", "default: %(default)s"),
+        ("--map-id", None, "the floor's mapId in the site's map; default: the map frame"),
+    ]:
+        group.add_argument(option, type=parse_name, default=default, help=description)
+    for option in ("--localisation-sigma", "--detection-sigma"):
+        description = "the least standard deviation in metres; a message's covariance can raise it"
+        group.add_argument(option, type=parse_positive_number, help=description)
+    for option, default_names, description in [
+        ("--person-class", ["person"], "a further class_id of people; repeatable"),
+        ("--other-class", [], "a class_id of objects that are no robots; repeatable"),
+    ]:
+        group.add_argument(
+            option, action="append", default=default_names, type=parse_name, help=description
+        )
 
 
 def parse_name(text: str) -> str:

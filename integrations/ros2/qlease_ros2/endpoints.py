@@ -60,13 +60,15 @@ class Subscription(Generic[Message]):
         self._message_type = message_type
         self._publishers: dict[int, tuple[str, int]] = {}
 
-    def take_batches(self) -> list[list[Message | UndecodableMessage]]:
+    def take_batches(
+        self, count_max: int = HISTORY_DEPTH_MAX
+    ) -> list[list[Message | UndecodableMessage]]:
         """Return the waiting messages of each reader."""
         batches: list[list[Message | UndecodableMessage]] = []
         for reader in self.readers:
             messages: list[Message | UndecodableMessage] = []
             batches.append(messages)
-            for _ in range(HISTORY_DEPTH_MAX):
+            for _ in range(count_max):
                 try:
                     if not (samples := reader.take()):
                         break

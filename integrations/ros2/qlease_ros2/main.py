@@ -17,6 +17,7 @@ from qlease_ros2.limit_inputs import LimitInputs
 from qlease_ros2.logs import configure_logging
 from qlease_ros2.messages import Twist, TwistStamped
 from qlease_ros2.outputs import SpeedLimitOutput, StatusOutput
+from qlease_ros2.scans import ScanInput, ScanOptions
 from qlease_ros2.state import SourceFile
 from qlease_ros2.surroundings import NeighbourInput, SurroundingsChecker, ZoneInput
 from qlease_ros2.velocity import Command, CommandPublisher, VelocityOutput
@@ -64,7 +65,7 @@ def run_adapter(
         participant,
         arguments.verdict_output,
         arguments.diagnostics_output,
-        checks_neighbours=bool(arguments.neighbour_input),
+        checks_neighbours=bool(arguments.neighbour_input or arguments.detection_input),
     )
     velocity = VelocityOutput(
         participant,
@@ -104,4 +105,24 @@ def create_checker(
             NeighbourInput(participant, topic, arguments.neighbour_timeout)
             for topic in arguments.neighbour_input
         ],
+        ScanInput(participant, create_scan_options(arguments))
+        if arguments.odometry_input
+        else None,
+    )
+
+
+def create_scan_options(arguments: argparse.Namespace) -> ScanOptions:
+    return ScanOptions(
+        odometry_topic=arguments.odometry_input,
+        detection_topic=arguments.detection_input,
+        covariance_topic=arguments.covariance_input,
+        tf_topic=arguments.tf_input,
+        tf_static_topic=arguments.tf_static_input,
+        map_frame=arguments.map_frame.lstrip("/"),
+        map_id=arguments.map_id or arguments.map_frame.lstrip("/"),
+        localisation_sigma_m=arguments.localisation_sigma,
+        detection_sigma_m=arguments.detection_sigma,
+        person_classes=arguments.person_class,
+        other_classes=arguments.other_class,
+        timeout_s=arguments.neighbour_timeout,
     )

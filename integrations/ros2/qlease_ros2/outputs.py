@@ -100,7 +100,10 @@ def summarize_status(
     if cause is None and checks_neighbours:
         level, summary = DiagnosticLevel.OK, "no limit"
     elif cause is None:
-        level, summary = DiagnosticLevel.WARN, "no limit, but no --neighbour-input is checked"
+        level, summary = (
+            DiagnosticLevel.WARN,
+            "no limit, but neither --detection-input nor --neighbour-input is checked",
+        )
     elif verdicts.speed_limit_m_s < math.inf:
         level, summary = DiagnosticLevel.WARN, f"limit {verdicts.speed_limit_m_s} m/s: {cause}"
     else:

@@ -13,6 +13,7 @@ from qlease_ros2.agent import AgentConnector
 from qlease_ros2.inputs import InputTopic, MissingInputError
 from qlease_ros2.limit_inputs import InputLimit
 from qlease_ros2.messages import INPUT_QOS_PROFILES, STREAM_INPUT_QOS, String
+from qlease_ros2.scans import ScanInput
 
 # Holds the 1,024 IDs that a check accepts, and bounds the time spent on parsing.
 MESSAGE_LENGTH_MAX = 128 * 1024
@@ -103,14 +104,16 @@ class ZoneInput:
 
 
 class SurroundingsChecker:
-    """Without `zone_input`, only the robot's own lease is checked."""
+    """Without `zone_input` and `scan_input`, only the robot's own lease is checked."""
 
     def __init__(
         self,
         agent: AgentConnector,
         zone_input: ZoneInput | None,
         neighbour_inputs: Sequence[NeighbourInput],
+        scan_input: ScanInput | None,
     ) -> None:
+        self._scan_input = scan_input
         self._agent = agent
         self._zone_input = zone_input
         self._neighbour_inputs = neighbour_inputs
@@ -120,6 +123,8 @@ class SurroundingsChecker:
         for source in [self._zone_input, *self._neighbour_inputs]:
             if source and source.topic:
                 source.topic.receive_messages(now)
+        if self._scan_input:
+            self._scan_input.receive_messages(now)
         input_errors = "; ".join(input_limit.invalid + input_limit.missing)
         client, speed_m_s = self._agent.client, self._agent.get_conservative_speed_m_s()
         if client is None:
@@ -127,6 +132,8 @@ class SurroundingsChecker:
         try:
             if input_errors:
                 raise (ValueError if input_limit.invalid else MissingInputError)(input_errors)
+            if self._scan_input:
+                return self._check_detections(now, client, self._scan_input)
             if self._zone_input is None:
                 motion = client.get_motion()
                 return Verdicts(motion.speed_limit_m_s, motion.reason)
@@ -150,6 +157,20 @@ class SurroundingsChecker:
         }
         # A lone surrogate would fail the call before it reaches the agent.
         return [robot_id for robot_id in robot_ids if robot_id and robot_id.isascii()]
+
+    def _check_detections(self, now: float, client: qlease.Client, source: ScanInput) -> Verdicts:
+        zone = self._zone_input.read_zone(now) if self._zone_input else None
+        scan = source.read_scan(now)
+        result = client.check_detections(scan.pose, scan.detections, scan.time_us, zone)
+        trusted = [item.robot_id for item in result.matches if item.robot_id and not item.reason]
+        untrusted = [
+            {"robot_id": item.robot_id, "reason": item.reason}
+            for item in result.matches
+            if item.is_limiting
+        ]
+        return Verdicts(
+            result.speed_limit_m_s, result.reason, None, zone, sorted(trusted), untrusted
+        )
 
     def _check_neighbours(self, now: float, client: qlease.Client, zone: str) -> Verdicts:
         inputs = [source.get_robots(now) for source in self._neighbour_inputs]
