@@ -155,6 +155,16 @@ def test_latched_limit_applies_again_after_a_restart(start_robot: StartRobot) ->
     robot.wait_for_limit(0.8)
 
 
+def test_publisher_of_another_type_gives_the_conservative_speed(start_robot: StartRobot) -> None:
+    robot = start_robot(*OPTIONS)
+    robot.wait_for_limit(math.inf)
+    writer = robot.create_writer("filter", String)
+    robot.wait_for_limit(CONSERVATIVE_SPEED_M_S)
+    robot.adapter.wait_for_log("filter has the type std_msgs::msg::dds_::String_")
+    del writer
+    robot.wait_for_limit(math.inf)
+
+
 def test_slow_disk_delays_no_revocation(shared_cluster: Cluster, start_robot: StartRobot) -> None:
     (peer,) = shared_cluster.start_agents(shared_cluster.sandbox.create_name("peer"))
     options = ("--zone=dock", "--neighbour-input=neighbours", *OPTIONS)

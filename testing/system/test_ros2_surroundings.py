@@ -184,6 +184,9 @@ def test_ros_arguments_resolve_topics(arguments: str, expected: str) -> None:
         ("-r speed_limit", "expected NAME:=VALUE"),
         ("-r __ns:=amr", "does not start with a slash"),
         ("-r cmd_vel_unclamped:=cmd_vel", "topics must be distinct"),
+        ("-r speed_limit:=a//b", "'/a//b' is invalid"),
+        ("-r __ns:=/amr-1", "is invalid"),
+        ("-- --limit-output=", "'/' is invalid"),
         ("--zone=dock", "unrecognized arguments: --zone=dock"),
     ],
 )

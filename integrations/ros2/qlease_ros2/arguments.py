@@ -53,7 +53,10 @@ def parse_arguments(command_line: Sequence[str]) -> argparse.Namespace:
         names = parse_ros_arguments(ros_arguments, vars(arguments))
     except ValueError as error:
         parser.error(f"--ros-args: {error}")
-    topics = resolve_topics(arguments, names)
+    try:
+        topics = resolve_topics(arguments, names)
+    except ValueError as error:
+        parser.error(str(error))
     if len(set(topics)) < len(topics):
         parser.error(f"topics must be distinct, got {topics}")
     if not 0 <= arguments.domain_id <= DOMAIN_ID_MAX:
@@ -65,7 +68,7 @@ def resolve_topics(arguments: argparse.Namespace, names: NodeNames) -> list[str]
     """Replace each topic in `arguments` by its full name, and return all of them."""
     topics: list[str] = []
     for option in TOPIC_OPTIONS:
-        if value := getattr(arguments, option):
+        if (value := getattr(arguments, option)) is not None:
             is_list = isinstance(value, list)
             resolved = [names.resolve_topic(name)[1:] for name in (value if is_list else [value])]
             setattr(arguments, option, resolved if is_list else resolved[0])

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from ctypes import c_int64
 from dataclasses import dataclass
@@ -11,6 +11,7 @@ from typing import Generic
 from cyclonedds.builtin import BuiltinDataReader, BuiltinTopicDcpsPublication
 from cyclonedds.core import InstanceState
 from cyclonedds.domain import DomainParticipant
+from cyclonedds.idl import IdlStruct
 from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Qos
 from cyclonedds.sub import DataReader
@@ -139,3 +140,11 @@ class PublisherDirectory:
     def get_type_names(self, topic: str) -> set[str]:
         dds_name = format_topic_name(topic)
         return {type_name for name, type_name in self._publishers.values() if name == dds_name}
+
+    def describe_wrong_types(self, topic: str, types: Collection[type[IdlStruct]]) -> list[str]:
+        """Describe the publishers of `topic` that no reader of `types` matches."""
+        expected = [message_type.__idl_typename__ for message_type in types]
+        return [
+            f"{topic} has the type {name}, expected {' or '.join(expected)}"
+            for name in sorted(self.get_type_names(topic).difference(expected))
+        ]

@@ -13,6 +13,7 @@ from functools import partial
 
 from cyclonedds.domain import DomainParticipant
 
+from qlease_ros2.endpoints import PublisherDirectory
 from qlease_ros2.inputs import InputTopic, Source, describe_shared_topic, is_newer
 from qlease_ros2.limits import decode_limit
 from qlease_ros2.messages import INPUT_QOS_PROFILES, SpeedLimit
@@ -40,7 +41,9 @@ class LimitInputs:
         topics: Sequence[str],
         max_speed: float,
         source_file: SourceFile,
+        publishers: PublisherDirectory,
     ) -> None:
+        self._publishers = publishers
         decode = partial(decode_limit, max_speed=max_speed)
         self._source_file = source_file
         self._topics = [
@@ -63,6 +66,7 @@ class LimitInputs:
             guids[topic.name] = [source.guid for source in sources]
             limits += [source.value for source in sources if source.value is not None]
             invalid += topic.list_errors(sources)
+            invalid += self._publishers.describe_wrong_types(topic.name, [SpeedLimit])
             if any(source.is_outdated for source in sources):
                 missing.append(
                     f"{topic.name} may have changed while the adapter did not listen; "

@@ -44,21 +44,24 @@ def main() -> None:
     # The domain is deleted with its last reference.
     _domain = create_domain(arguments.domain_id, os.environ)
     participant = DomainParticipant(arguments.domain_id)
-    limits = LimitInputs(participant, arguments.limit_input, arguments.max_speed, source_file)
+    publishers = PublisherDirectory(participant)
+    limits = LimitInputs(
+        participant, arguments.limit_input, arguments.max_speed, source_file, publishers
+    )
     stop_event = threading.Event()
     for number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(number, lambda *_: stop_event.set())
-    run_adapter(participant, limits, arguments, stop_event)
+    run_adapter(participant, publishers, limits, arguments, stop_event)
     limits.close(time.clock_gettime(time.CLOCK_BOOTTIME))
 
 
 def run_adapter(
     participant: DomainParticipant,
+    publishers: PublisherDirectory,
     limits: LimitInputs,
     arguments: argparse.Namespace,
     stop_event: threading.Event,
 ) -> None:
-    publishers = PublisherDirectory(participant)
     checker = create_checker(participant, arguments)
     speed_limit = SpeedLimitOutput(participant, arguments.limit_output, arguments.max_speed)
     status = StatusOutput(

@@ -2,6 +2,7 @@
 
 import argparse
 import logging
+import re
 from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,6 +11,9 @@ from typing import NoReturn
 import yaml
 
 DEFAULT_NODE_NAME = "qlease_ros2"
+
+# A fully qualified topic name of ROS 2.
+TOPIC_PATTERN = re.compile(r"(/[A-Za-z_][A-Za-z0-9_]*)+")
 
 # They only concern the logging and the security enclave of an rcl node.
 IGNORED_OPTIONS = ("--log-level", "--log-config-file", "--log-file-name", "--enclave", "-e")
@@ -39,7 +43,10 @@ class NodeNames:
         """Return the absolute name of `name` after the first remapping that matches it."""
         name = self._expand_name(name)
         matches = (new for old, new in self.remappings if self._expand_name(old) == name)
-        return self._expand_name(next(matches, name))
+        name = self._expand_name(next(matches, name))
+        if not TOPIC_PATTERN.fullmatch(name):
+            raise ValueError(f"topic {name!r} is invalid, expected identifiers between slashes")
+        return name
 
     def _expand_name(self, name: str) -> str:
         for key in ("{ns}", "{namespace}"):

@@ -167,9 +167,9 @@ class VelocityOutput:
         """Describe why commands do not reach the drive, or reach it without the limit."""
         output, drive = self._output, self._drive
         problems = [
-            f"{topic} has the type {name}, expected {' or '.join(self._types_by_name)}"
+            problem
             for topic in (self._input_topic, output.topic)
-            for name in sorted(publishers.get_type_names(topic) - self._types_by_name.keys())
+            for problem in publishers.describe_wrong_types(topic, self._types_by_name.values())
         ]
         problems += self._errors_by_topic.values()
         # A participant that reads both topics, such as a recorder, is not the drive.
