@@ -173,6 +173,19 @@ These fixes had the least testing by others.
 
 On 6cea72a, all 95 reproductions of the bugs of 0.3.0 were absent.
 
+## Clocks, reports and durable writes of 0.5.0
+
+| Part | Runs without a find |
+|---|---|
+| Vote files | Ten kills of all replicas under load, each with damage to two `votes.log` and five `votes.copy`. Five changes of four replicas between 0.4.0 and this release. |
+| Clocks | A backward step of 40 s while all replicas were down, with an emptied disk and a further restart: a restarted agent had no lease for 45 s. 450 leases verified with a clock 250 ms slow, 200 ms slow or 250 ms fast. |
+| Reports | A withdrawn gateway key, and a full disk with a kill and a rotation |
+| Challenges | Pending across a rotation, a reload of the same bundle, and restarts of the gateways or the robot |
+
+The tester found bugs in [moves](bugs/contacts-hide-moved-witness.md), [the reader's clock](bugs/reader-clock-shifts-periods.md), [quick restarts](bugs/quick-restart-hides-lost-contact.md),
+[rotations](bugs/rotation-withholds-contacts.md) and [a challenge's timeout](bugs/challenge-exceeds-its-timeout.md). Two refusals are unchanged. A reload of a later epoch than the
+agent knows refuses pending challenges, which must be repeated. An agent that cannot store a new epoch reports `gateway_unreachable`, beside its `storage_error`.
+
 ## Leads that nobody has run
 
 | Part | Lead |
@@ -191,6 +204,5 @@ On 6cea72a, all 95 reproductions of the bugs of 0.3.0 were absent.
 | | A retirement that was created before the period and applied later is not counted as a witness's. |
 | Robots | The scenario `overload` leaves robots without a lease for 40 to 45% of the time, against a recorded 29 to 43%. |
 | | After a backward step of over 2 s, a restarted agent may accept replayed leases from before it. |
-| | `challenge_robot` may wait twice its 3 s, and a reload of the trust bundle may invalidate pending challenges. |
 | | After a restart, the ROS 2 adapter may take the older of two latched zones, and forget the limit of a stalled publisher on a shared topic. |
 | Replicas | One slow sync suspends the sync of the progress record. Bursts with syncs of 40 to 49 ms were not measured. |

@@ -9,6 +9,7 @@ from typing import Any
 import qlease
 
 from .harness import Agent, Cluster, assert_holds, wait_until
+from .harness.contacts import START_GAP_S
 
 REPORT_INTERVAL_S = 30
 # The command checks the coverage only of times that are older than 40 s.
@@ -56,8 +57,8 @@ def assert_listed_or_uncovered(cluster: Cluster, witness: Agent, contact_time: f
 
 def test_contact_that_only_a_killed_suspect_sensed(site: Cluster) -> None:
     site.start_agents("amr-1")
-    time.sleep(3)
     (suspect,) = site.start_agents("suspect")
+    time.sleep(START_GAP_S)
     since = int(time.time())
     wait_until(lambda: suspect.has_full_speed(["amr-1"]), "the contact")
     suspect.kill_process()
@@ -140,7 +141,7 @@ def test_truncated_neighbour_list_is_a_gap(site: Cluster) -> None:
     site.import_robots(robot_ids)
     (suspect,) = site.start_agents("suspect")
     assert suspect.check_surroundings(robot_ids)
-    instant = time.time() + 3
+    instant = time.time() + START_GAP_S
 
     def sense_and_read() -> Any:
         suspect.check_surroundings(robot_ids)
@@ -181,7 +182,7 @@ def test_contact_during_agent_pause(site: Cluster) -> None:
             client.check_surroundings("dock", neighbours)
             time.sleep(0.1)
 
-    run_cycles(30, [])
+    run_cycles(10 * START_GAP_S, [])
     witness.pause_process()
     # The library sends one request to the paused agent, and queues the later ones.
     run_cycles(1, [None])
@@ -198,7 +199,7 @@ def test_contact_beside_malformed_id(site: Cluster) -> None:
     site.import_robots(["suspect", "marker"])
     (witness,) = site.start_agents("witness")
     client = qlease.Client(witness.socket_path)
-    for _ in range(40):
+    for _ in range(10 * START_GAP_S):
         contact_time = time.time()
         with suppress(ValueError):
             client.check_surroundings("dock", ["suspect", "amr 7"])

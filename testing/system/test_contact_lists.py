@@ -5,7 +5,7 @@ from datetime import datetime
 from typing import Any
 
 from .harness import Agent, Cluster, assert_holds, wait_until
-from .harness.contacts import format_time, list_contact_ids, read_exposure
+from .harness.contacts import START_GAP_S, format_time, list_contact_ids, read_exposure
 
 
 def name_neighbours(agent: Agent, *neighbours: str, approaching: tuple[str, ...] = ()) -> None:
@@ -15,6 +15,7 @@ def name_neighbours(agent: Agent, *neighbours: str, approaching: tuple[str, ...]
 def test_paused_agent_does_not_cover_its_pause(cluster: Cluster) -> None:
     cluster.start_gateways(1)
     witness, _ = cluster.start_agents("witness", "suspect")
+    time.sleep(START_GAP_S)
     witness.pause_process()
     period = "--since", format_time(2), "--until", format_time(4)
     time.sleep(45)
@@ -30,8 +31,7 @@ def test_paused_agent_does_not_cover_its_pause(cluster: Cluster) -> None:
 def test_unreported_contact_of_killed_suspect_is_a_gap(cluster: Cluster) -> None:
     cluster.start_gateways(1)
     suspect, _ = cluster.start_agents("suspect", "witness")
-    # The period must start after the witness's first interval.
-    time.sleep(3)
+    time.sleep(START_GAP_S)
     since = format_time()
     name_neighbours(suspect, "witness")
     suspect.kill_process()
@@ -44,6 +44,29 @@ def test_unreported_contact_of_killed_suspect_is_a_gap(cluster: Cluster) -> None
 
     exposure = wait_until(read_final_exposure, "the witness covers the period", 100, 1)
     assert "witness" in list_contact_ids(exposure) or exposure["uncovered_robots"] == ["suspect"]
+
+
+def test_quick_restart_of_an_agent_is_a_gap(cluster: Cluster) -> None:
+    def read_stored_size() -> int:
+        return sum(path.stat().st_size for path in gateway.directory.glob("*.contacts"))
+
+    (gateway,) = cluster.start_gateways(1)
+    cluster.import_robots(["suspect"])
+    (witness,) = cluster.start_agents("witness")
+    # The agent restarts just after a report, so it loses only a fraction of a second.
+    first_size = wait_until(read_stored_size, "the first report")
+    wait_until(lambda: read_stored_size() > first_size, "the second report", interval_s=0.01)
+    since = format_time(-2)
+    name_neighbours(witness, "suspect")
+    witness.restart_process()
+    period = "--since", since, "--until", format_time(1)
+
+    def read_final_exposure() -> Any:
+        exposure = read_exposure(cluster, "suspect", *period)
+        return None if "may not have been reported yet" in str(exposure["warnings"]) else exposure
+
+    exposure = wait_until(read_final_exposure, "the period is reported", interval_s=1)
+    assert "witness" in list_contact_ids(exposure) + exposure["uncovered_robots"]
 
 
 def test_approaching_robot_is_no_contact(cluster: Cluster) -> None:

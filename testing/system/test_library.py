@@ -132,6 +132,22 @@ def test_lift_accepts_response_that_outlasts_a_lease(site: Cluster) -> None:
     assert status == 0, library.qlease_get_last_error()
 
 
+def test_wait_for_zone_names_counts_towards_the_challenge_timeout(site: Cluster) -> None:
+    (agent,) = site.enrol_agents("lift-1")
+    for gateway in site.gateways:
+        gateway.pause_process()
+    agent.start_process()
+    wait_until(agent.get_status, "the agent answers")
+    lift = LibraryClient(agent)
+    with ThreadPoolExecutor() as executor:
+        challenge = executor.submit(start_challenge, lift, "absent")
+        time.sleep(1.5)
+        for gateway in site.gateways:
+            gateway.resume_process()
+        # Separate timeouts of 3 s for the names and for the robot would end after this.
+        assert challenge.result(timeout=2.8) is None
+
+
 def test_lift_without_zones_is_not_reported_as_slowed(site: Cluster) -> None:
     _, agent = site.start_agents("amr-1", "lift-1")
     site.submit_change("robot remove-zones lift-1 --from-zone dock")

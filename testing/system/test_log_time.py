@@ -1,9 +1,9 @@
-"""The replicas' clocks date each decision, whatever its author's clock reads."""
+"""The replicas' clocks date each decision, whatever an operator's clock reads."""
 
 import pytest
 
-from .harness import Cluster, OffsetClock
-from .harness.contacts import format_time, read_exposure
+from .harness import Cluster, OffsetClock, Sandbox, expect_known_bug, wait_until
+from .harness.contacts import format_time, list_contact_ids, read_exposure
 
 
 @pytest.mark.parametrize("author_offset_s", [0, -600, -200_000, 600])
@@ -28,3 +28,52 @@ def test_period_includes_exactly_the_later_retirements(site: Cluster, author_off
     assert site.read_json("audit list --robot later --until", instant)[0]["sequence"] < min(
         decision["sequence"] for decision in decisions
     )
+
+
+@pytest.mark.parametrize("reader_offset_s", [600, -600])
+def test_wrong_clock_of_the_reader_shifts_no_period(site: Cluster, reader_offset_s: int) -> None:
+    site.import_robots(["suspect", "retired"])
+    since = format_time()
+    (witness,) = site.start_agents("witness")
+    witness.check_surroundings(["suspect"])
+    site.submit_change("robot retire retired")
+    wait_until(lambda: read_exposure(site, "suspect")["contacts"], "the contact", interval_s=1)
+    reader = site.copy_operator("reader")
+    reader.environment |= OffsetClock(site.sandbox, reader_offset_s).environment
+
+    for period in ("--since", "5m"), ("--since", since, "--until", format_time()):
+        exposure = read_exposure(reader, "suspect", *period)
+        assert list_contact_ids(exposure) == ["witness"]
+        assert format_time(-300) < exposure["contacts"][0]["last_at"] < format_time(5)
+        assert "retired" in exposure["uncovered_robots"]
+    decisions = site.read_json("audit list")
+    assert reader.read_json("audit list --since 5m") == decisions
+    assert reader.read_json("audit list --until 0s") == decisions
+
+
+def test_period_includes_exactly_the_later_moves(site: Cluster) -> None:
+    for name in "south", "west":
+        site.create_site(name)
+    site.import_robots(["suspect", "earlier", "later", "revoked"])
+    site.import_robots(["distant"], site="south")
+    site.submit_change("robot move earlier --to-site south --to-zone dock")
+    instant = format_time()
+    site.submit_change("robot move earlier later revoked distant --to-site west --to-zone dock")
+    site.submit_change("robot revoke revoked")
+    exposure = read_exposure(site, "suspect", "--since", instant, "--until", instant)
+    assert exposure["uncovered_robots"] == ["later", "revoked", "suspect"]
+
+
+def test_decision_after_corrected_clocks_has_its_true_time(sandbox: Sandbox) -> None:
+    cluster, clock = Cluster(sandbox), OffsetClock(sandbox, 86400)
+    for replica in cluster.replicas:
+        replica.environment |= clock.environment
+    cluster.start_cluster()
+    for replica in cluster.replicas:
+        replica.stop_process()
+    clock.set_offset(0)
+    cluster.start_replicas()
+    cluster.create_site("south")
+    decisions = cluster.read_json("audit list --until", format_time(60))
+    with expect_known_bug("log-time-stays-in-the-future"):
+        assert [decision["entries"][0]["target"] for decision in decisions] == ["south"]

@@ -6,12 +6,14 @@ from .harness import (
     UPLINK_IP,
     Cluster,
     Operator,
+    assert_holds,
     drop_packets,
     remove_packet_filters,
     update_config,
     wait_until,
 )
 from .harness.contacts import read_exposure
+from .harness.replicas import replace_disk, stop_servers
 
 # Replica 0 reaches its peers only at this address.
 PEER_IP = "127.0.0.3"
@@ -71,3 +73,27 @@ def test_contacts_need_five_replicas(cluster: Cluster) -> None:
     drop_packets(f"ip daddr {UPLINK_IP} tcp dport 7402")
     time.sleep(2.5)
     assert not has_contact_access(cluster)
+
+
+def test_new_key_and_new_epoch_get_contacts_at_once(cluster: Cluster) -> None:
+    def assert_access_during(command: str, *arguments: object) -> None:
+        change = cluster.start_change(command, *arguments)
+        while change.is_running():
+            assert has_contact_access(cluster)
+        assert_holds(lambda: has_contact_access(cluster), "the gateway gives contacts", 1)
+
+    cluster.import_robots(["amr-1"])
+    cluster.start_gateways(1)
+    for index in range(4):
+        assert_access_during("cluster rotate-keys")
+        assert has_contact_access(cluster.add_operator(f"viewer-{index}", role="viewer"))
+
+
+def test_replica_without_state_hides_no_modes_in_an_outage(cluster: Cluster) -> None:
+    cluster.start_gateways(1)
+    wait_until(lambda: has_mode_access(cluster), "the gateway accepts the key")
+    stop_servers(cluster.replicas[1:])
+    time.sleep(2.5)
+    replace_disk(cluster.replicas[0])
+    cluster.replicas[0].wait_for_log("holds no state")
+    assert_holds(lambda: has_mode_access(cluster), "the gateway gives modes", 10)

@@ -67,12 +67,12 @@ def test_limit_outlasts_the_clearing_of_a_costmap(start_robot: StartRobot) -> No
     robot.publish_limit(writer, 0, math.inf)
 
 
-@pytest.mark.parametrize("ending", ["stop", "kill", "slow_sync", "full_disk"])
+@pytest.mark.parametrize("ending", ["stop", "kill", "slow_sync", "freed_disk", "full_disk"])
 def test_limit_that_changes_during_a_restart_is_not_exceeded(
     shared_cluster: Cluster, start_robot: StartRobot, ending: str
 ) -> None:
     state_directory = Path("state").resolve()
-    if ending == "full_disk":
+    if ending.endswith("disk"):
         shared_cluster.sandbox.mount_small_disk(state_directory)
         shared_cluster.sandbox.fill_disk(state_directory)
     robot = start_robot(*OPTIONS, wrapper=SLOW_SYNC.split() if ending == "slow_sync" else ())
@@ -87,14 +87,14 @@ def test_limit_that_changes_during_a_restart_is_not_exceeded(
         robot.adapter.wait_for_exit()
     else:
         robot.adapter.kill_process()
-    if ending == "full_disk":
+    if ending == "freed_disk":
         (state_directory / "filler").unlink()
     source.publish_value(1)
     robot.start_adapter()
     robot.adapter.wait_for_log("filter may have changed")
     robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 2)
     apply_limit(robot, source, 0.4, index=1)
-    if ending == "full_disk":
+    if ending.endswith("disk"):
         run_command("umount --lazy", state_directory)
 
 
@@ -127,7 +127,7 @@ def test_stalled_source_of_a_shared_topic_keeps_its_limit(
     robot.adapter.stop_process()
     sources["0.5"].resume_process()
     robot.start_adapter()
-    for _ in range(5):
+    for _ in range(LEASE_EXPIRY_S):
         sources["1.5"].publish_value()
         robot.assert_limit_holds(0.5, 1)
     apply_limit(robot, sources["0.5"], 0.5)
@@ -141,7 +141,7 @@ def test_latched_limit_does_not_replace_that_of_an_exited_source(start_robot: St
     robot.assert_limit_holds(0.5, 2)
     robot.adapter.stop_process()
     robot.start_adapter()
-    robot.assert_limit_holds(0.5, 5)
+    robot.assert_limit_holds(0.5, LEASE_EXPIRY_S)
     robot.publish_limit(robot.create_writer("filter", SpeedLimit), 0, 1.5)
 
 

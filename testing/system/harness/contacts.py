@@ -5,6 +5,9 @@ from typing import Any
 
 from .operator import Operator
 
+# No report covers an agent's first 3 s, and ages are rounded. A test of another gap starts later.
+START_GAP_S = 5
+
 
 def format_time(offset_s: float = 0) -> str:
     """Returns the time `offset_s` from now, in RFC 3339 form."""

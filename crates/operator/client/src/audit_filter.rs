@@ -25,7 +25,8 @@ pub struct AuditFilter {
 
 impl AuditFilter {
     /// An age counts back from `now`.
-    pub(crate) fn parse_filter(&self, now: Timestamp) -> Result<LogFilter, InputError> {
+    pub(crate) fn parse_filter(&self, now: WallTime) -> Result<LogFilter, InputError> {
+        let now = Timestamp::from_microsecond(now.0 as i64).unwrap_or(Timestamp::MAX);
         let [robot, operator, reason, since, until] = [
             &self.robot,
             &self.operator,

@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use qlease_clock::read_wall_time;
 use qlease_core::{RobotId, WallTime};
 use qlease_registry::{LogFilter, LogMatches, LogSearch, Query, QueryResult};
 
@@ -36,9 +37,20 @@ impl Client {
         filter: &AuditFilter,
         sequences: RangeInclusive<u64>,
     ) -> Result<DecisionSearch, ClientError> {
-        let filter = filter.parse_filter(jiff::Timestamp::now())?;
-        filter.validate()?;
-        let (sites, head) = tokio::try_join!(self.get_full_site_directory(), self.get_log_head())?;
+        // Invalid input is refused without a quorum too.
+        filter.parse_filter(read_wall_time())?.validate()?;
+        let read_time = async {
+            Ok(match filter.since.as_ref().or(filter.until.as_ref()) {
+                Some(_) => self.read_corrected_time().await,
+                None => read_wall_time(),
+            })
+        };
+        let (sites, head, now) = tokio::try_join!(
+            self.get_full_site_directory(),
+            self.get_log_head(),
+            read_time
+        )?;
+        let filter = filter.parse_filter(now)?;
         let (mut exact_robot_id, mut exact_operator) = (None, None);
         if let Some(robot_id) = &filter.robot_id {
             let records = self.get_robots(std::slice::from_ref(robot_id)).await?;

@@ -288,7 +288,7 @@ fn get_renewal_remedy(reason: ConservativeReason) -> &'static str {
             "If this lasts, check the robot's radio link and CPU load."
         }
         ConservativeReason::GatewayUnreachable => {
-            "Check the robot's radio link and its gateway addresses."
+            "Check the robot's radio link and its gateway addresses, and `storage_error` in its agent's status."
         }
         ConservativeReason::NoQuorum => {
             "Check the connections from the site's gateways to the replicas."

@@ -7,16 +7,18 @@ use std::iter::repeat;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use jiff::Timestamp;
-use qlease_clock::read_wall_time;
+use qlease_clock::read_monotonic_time;
 use qlease_core::exposure::{
     AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, RobotIdHash, WitnessRecord,
     merge_ranges,
 };
-use qlease_core::{RobotId, SiteId, WallTime};
-use qlease_registry::{RobotAction, RobotFilter, RobotStatus};
+use qlease_core::{MonotonicTime, RobotId, SiteId, WallTime};
+use qlease_registry::{
+    Query, QueryResult, RobotAction, RobotFilter, RobotStatus, SiteRelation, SiteRobotQuery,
+};
 use serde::Serialize;
 
+use crate::read::read_result;
 use crate::robot_details::DetailScope;
 use crate::site_status::UNCONFIRMED_KEY_MESSAGE;
 use crate::{AuditFilter, Client, ClientError, Explanation, HistoryEvent, InputError, format_time};
@@ -64,25 +66,12 @@ pub struct ExposedRobot {
 pub struct ExposurePeriod {
     since: WallTime,
     until: WallTime,
+    /// The replicas' time at `parsed_at`. Gateways count in ages, so it dates every contact.
+    cluster_time: WallTime,
+    parsed_at: MonotonicTime,
 }
 
 impl ExposurePeriod {
-    /// Parses times as an [`AuditFilter`] does. By default the period ends now and lasts an hour.
-    pub fn new(since: Option<String>, until: Option<String>) -> Result<Self, InputError> {
-        let filter = AuditFilter {
-            since,
-            until,
-            ..AuditFilter::default()
-        }
-        .parse_filter(Timestamp::now())?;
-        let until = filter.until.unwrap_or(WallTime::MAX).min(read_wall_time());
-        let since = filter.since.unwrap_or(until - DEFAULT_PERIOD);
-        if since > until {
-            return Err(InputError::EmptyPeriod);
-        }
-        Ok(Self { since, until })
-    }
-
     fn to_ages(self, now: WallTime) -> AgeRange {
         let [end_age_s, start_age_s] = [self.until, self.since]
             .map(|time| now.saturating_duration_since(time).as_secs() as u32);
@@ -94,10 +83,36 @@ impl ExposurePeriod {
 }
 
 impl Client {
+    /// Parses times as an [`AuditFilter`] does. By default the period ends now and lasts an hour.
+    pub async fn parse_exposure_period(
+        &self,
+        since: Option<String>,
+        until: Option<String>,
+    ) -> Result<ExposurePeriod, InputError> {
+        let cluster_time = self.read_corrected_time().await;
+        let filter = AuditFilter {
+            since,
+            until,
+            ..AuditFilter::default()
+        }
+        .parse_filter(cluster_time)?;
+        let until = filter.until.unwrap_or(WallTime::MAX).min(cluster_time);
+        let since = filter.since.unwrap_or(until - DEFAULT_PERIOD);
+        if since > until {
+            return Err(InputError::EmptyPeriod);
+        }
+        Ok(ExposurePeriod {
+            since,
+            until,
+            cluster_time,
+            parsed_at: read_monotonic_time(),
+        })
+    }
+
     /// Asks the gateways of all sites, because a robot need not be where it is registered. Coverage
     /// counts only in the subject's site if its history shows that it was there throughout `period`.
     pub async fn find_exposure(&self, subject: &Explanation, period: ExposurePeriod) -> Exposure {
-        let (now, since) = (read_wall_time(), format_time(period.since));
+        let since = format_time(period.since);
         // The history has a limited length, and is empty if its read failed.
         let sole_site = subject.robot.site.as_ref().filter(|_| {
             let is_entry =
@@ -113,6 +128,8 @@ impl Client {
             .keys()
             .flat_map(|site| repeat(site).zip(self.list_site_gateways(site, &directory)))
             .unzip();
+        let now =
+            period.cluster_time + read_monotonic_time().saturating_duration_since(period.parsed_at);
         let (id, ages) = (&subject.robot.id, period.to_ages(now));
         let query = ExposureQuery::ListContacts(id.clone(), ages);
         let revoked_filter = RobotFilter {
@@ -120,10 +137,11 @@ impl Client {
             status: Some(RobotStatus::Revoked),
             ..RobotFilter::default()
         };
-        let (results, revoked_robots, retired_robots, mut warnings) = tokio::join!(
+        let (results, revoked_robots, retired_robots, moved_robots, mut warnings) = tokio::join!(
             self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
             self.list_robots(&revoked_filter),
             self.list_robots_retired_since(period.since, revoked_filter.site_id),
+            self.list_robots_moved_since(period.since, revoked_filter.site_id),
             self.describe_unconfigured_sites()
         );
         let (mut unmatched, mut witnesses) = (ContactRanges::new(), Vec::new());
@@ -170,10 +188,14 @@ impl Client {
                 .cloned()
                 .zip(repeat(WitnessRecord::default())),
         );
-        // These robots can open no session, and no gateway lists one that has not reported.
+        // These robots can open no session in the site, and no gateway lists one that has not reported.
         let revoked_robots =
             revoked_robots.map(|list| list.into_iter().map(|(id, _)| id).collect());
-        for (status, result) in [("revoked", revoked_robots), ("retired", retired_robots)] {
+        for (status, result) in [
+            ("revoked", revoked_robots),
+            ("retired", retired_robots),
+            ("moved", moved_robots),
+        ] {
             match result {
                 Ok(ids) => records.extend(ids.into_iter().zip(repeat(WitnessRecord::default()))),
                 Err(error) => warnings.push(format!(
@@ -231,6 +253,46 @@ impl Client {
             }
         }
         Ok(sequences.into_keys().collect())
+    }
+
+    /// Returns the robots that have moved out of `site_id` at or after `since`. The state has no moves
+    /// from before rules version 5.
+    async fn list_robots_moved_since(
+        &self,
+        since: WallTime,
+        site_id: Option<SiteId>,
+    ) -> Result<Vec<RobotId>, ClientError> {
+        let Some(site_id) = site_id else {
+            return Ok(Vec::new());
+        };
+        if !self.has_latest_rules().await? {
+            return Ok(Vec::new());
+        }
+        let after_sequence = self.find_sequence_before(since).await?;
+        let (mut cursor, mut robot_ids) = (None, Vec::new());
+        loop {
+            let query = Query::SiteRobots(SiteRobotQuery {
+                site_id,
+                after_sequence,
+                is_revoked_member: false,
+                cursor,
+            });
+            let (robots, next_cursor) = read_result!(self, query, QueryResult::SiteRobots { robots, next_cursor } => (robots, next_cursor))?;
+            let former_members = robots
+                .into_iter()
+                .filter(|(_, robot)| robot.relation != Some(SiteRelation::Member));
+            robot_ids.extend(former_members.map(|(robot_id, _)| robot_id));
+            cursor = next_cursor;
+            if cursor.is_none() {
+                break;
+            }
+        }
+        let mut robots = self.read_stored_details(robot_ids).await?;
+        robots.retain(|(_, details)| {
+            let mut sites = details.facts.former_sites.iter();
+            sites.any(|site| site.site_id == site_id && site.sequence > after_sequence)
+        });
+        Ok(robots.into_iter().map(|(robot_id, _)| robot_id).collect())
     }
 
     /// Moves each hash in `unmatched` that is of a robot in the registry to `sensed_robots`.
@@ -379,6 +441,8 @@ mod tests {
         let period = ExposurePeriod {
             since: now - Duration::from_secs(600),
             until: now - Duration::from_secs(60),
+            cluster_time: now,
+            parsed_at: MonotonicTime::ZERO,
         };
         let records = [
             ("subject", 10, 620),

@@ -16,6 +16,7 @@ mod bundle_history;
 mod change;
 mod change_plan;
 mod client;
+mod cluster_time;
 mod directory;
 mod disk_forecast;
 mod error;

@@ -111,7 +111,7 @@ fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
         .run_command("cluster rotate-keys --yes")
         .assert_success();
     // R11: the agent takes no lease of an epoch that it cannot store.
-    wait_for_ok(|| {
+    let check_waiting = || {
         let client = AgentClient::connect(&config.socket_path).unwrap();
         let status = client.fetch_status().unwrap();
         let is_waiting = status.epoch == Epoch(1)
@@ -120,7 +120,13 @@ fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
         is_waiting
             .then_some(())
             .ok_or(format!("unexpected status: {status:?}"))
-    });
+    };
+    wait_for_ok(check_waiting);
+    // This exceeds the renewal interval, so it is no short lapse during the rotation.
+    for _ in 0..30 {
+        std::thread::sleep(Duration::from_millis(100));
+        check_waiting().unwrap();
+    }
 
     fs::remove_file(state_directory).unwrap();
     fs::rename(&moved_directory, state_directory).unwrap();

@@ -1,6 +1,6 @@
 //! Exports the log or the state of a running cluster.
 
-use qlease_core::{EpochChange, TrustBundle, WallTime};
+use qlease_core::{EpochChange, TrustBundle};
 use qlease_registry::{LogHead, LogOrigin, Query, QueryResult};
 
 use super::format::{Checkpoint, Start};
@@ -134,15 +134,6 @@ impl Client {
             );
         }
         Ok(LogOrigin::Base(start.head, pages))
-    }
-
-    /// Returns the median of the replicas' clocks, if a quorum answers.
-    async fn read_cluster_time(&self) -> Option<WallTime> {
-        let replicas = self.get_cluster_health().await.replicas.into_iter();
-        let mut times =
-            Vec::from_iter(replicas.filter_map(|replica| Some(replica.status?.wall_time)));
-        times.sort_unstable();
-        (times.len() >= self.get_trust_bundle().get_quorum_size()).then(|| times[times.len() / 2])
     }
 
     /// Returns the changes from `first_bundle` to the first epoch whose bundle `is_signer`.

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use qlease_client::{
-    Client, Explanation, Exposure, ExposurePeriod, ReportedMode, RobotView, RobotViewPage,
-    Selector, parse_labels,
+    Client, Explanation, Exposure, ReportedMode, RobotView, RobotViewPage, Selector, parse_labels,
 };
 use qlease_core::RobotId;
 use qlease_core::status::ReportedStatus;
@@ -194,8 +193,11 @@ pub(super) async fn list_contacts(
     id: Path<RobotId>,
     Query(query): Query<PeriodQuery>,
 ) -> ApiResult<ContactList> {
-    let period = ExposurePeriod::new(query.since, query.until)?;
     let subject = get_robot(state.clone(), id).await?.0.value;
+    let period = state
+        .client
+        .parse_exposure_period(query.since, query.until)
+        .await?;
     let exposure = state.client.find_exposure(&subject, period).await;
     // Robots also report a neighbour that was never enrolled, so such an ID can have contacts.
     if subject.robot.version == 0 && exposure.contacts.is_empty() {

@@ -36,12 +36,13 @@ impl AgentClient {
         robot_id: &RobotId,
         zone: &str,
     ) -> Result<EntryChallenge, ClientError> {
-        let zone = self.wait_for_zone(zone)?;
+        let deadline = read_monotonic_time() + CONTACT_TIMEOUT;
+        let zone = self.wait_for_zone(zone, deadline)?;
         let request = Request::CheckPeer {
             robot_id: robot_id.clone(),
             zone,
         };
-        let (connection, _) = self.wait_for_contact(robot_id, &request, expect_trust)?;
+        let (connection, _) = self.wait_for_contact(robot_id, &request, expect_trust, deadline)?;
         Ok(EntryChallenge {
             connection: Some(connection),
             robot_id: robot_id.clone(),
@@ -61,13 +62,14 @@ impl AgentClient {
             robot_id: equipment_id.clone(),
             payload: create_payload(nonce),
         };
+        let deadline = read_monotonic_time() + CONTACT_TIMEOUT;
         Ok(self
-            .wait_for_contact(equipment_id, &request, expect_authenticator)?
+            .wait_for_contact(equipment_id, &request, expect_authenticator, deadline)?
             .1)
     }
 
-    fn wait_for_zone(&self, name: &str) -> Result<ZoneId, ClientError> {
-        retry_while_refused(|| {
+    fn wait_for_zone(&self, name: &str, deadline: MonotonicTime) -> Result<ZoneId, ClientError> {
+        retry_while_refused(deadline, || {
             if let Ok(Some(zone)) = self.subscription.read_mirror().zones.find_zone(name) {
                 return Ok(zone);
             }
@@ -85,13 +87,16 @@ impl AgentClient {
         robot_id: &RobotId,
         request: &Request,
         extract: fn(Response) -> Result<T, ClientError>,
+        deadline: MonotonicTime,
     ) -> Result<(Connection, T), ClientError> {
         let (mut connection, _) = Connection::open(&self.socket_path)?;
         connection.send_request(&Request::BeginContact {
             robot_id: robot_id.clone(),
             address: None,
         })?;
-        let value = retry_while_refused(|| connection.send_request(request).and_then(extract))?;
+        let value = retry_while_refused(deadline, || {
+            connection.send_request(request).and_then(extract)
+        })?;
         Ok((connection, value))
     }
 }
@@ -131,9 +136,9 @@ impl EntryChallenge {
 }
 
 fn retry_while_refused<T>(
+    deadline: MonotonicTime,
     mut attempt: impl FnMut() -> Result<T, ClientError>,
 ) -> Result<T, ClientError> {
-    let deadline = read_monotonic_time() + CONTACT_TIMEOUT;
     loop {
         match attempt() {
             Err(ClientError::Refused(_)) if read_monotonic_time() < deadline => {

@@ -90,7 +90,8 @@ impl ContactLog {
         let id_bytes = Digest::compute("qlease/contact-report-id", seed).get_prefix();
         let [phase, ..] = RobotIdHash::new(robot_id).0.to_le_bytes();
         Self {
-            interval_start: now,
+            // The previous process lost its last interval, however short. The gap must show.
+            interval_start: now + INTERVAL_DURATION_MIN,
             last_call_time: now,
             interval_end: now + CONTACT_REPORT_INTERVAL * phase.into() / u8::MAX.into(),
             next_report_id: u32::from_le_bytes(id_bytes),

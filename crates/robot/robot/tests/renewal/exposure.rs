@@ -76,7 +76,8 @@ fn near_robots_are_listed_for_their_period_while_either_gateway_drops_reports() 
             let [range] = list_coverage(&fleet, index)[..] else {
                 panic!("the reports of robot {index} are not contiguous");
             };
-            assert!(range.end_age_s <= 40 && range.start_age_s >= 110);
+            // The first 3 s after the boot are a gap.
+            assert!(range.end_age_s <= 40 && (107..=108).contains(&range.start_age_s));
         }
     }
 }

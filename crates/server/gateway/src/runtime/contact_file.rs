@@ -314,3 +314,40 @@ fn decode_format_1(bytes: &[u8]) -> Option<Record> {
 fn compute_checksum(domain: &str, bytes: &[u8]) -> [u8; CHECKSUM_SIZE] {
     Digest::compute(domain, bytes).get_prefix()
 }
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::exposure::ContactReport;
+
+    use super::*;
+
+    #[test]
+    fn report_of_a_failed_append_is_unsynced_until_a_rewrite_stores_it() {
+        let boot = Boot {
+            id: Some(Digest([1; 32])),
+            time: WallTime::from_millis(1),
+        };
+        let (directory, history) = (tempfile::tempdir().unwrap(), ContactHistory::default());
+        let is_synced = || {
+            let report = ContactReport {
+                report_id: 1,
+                age_ms: 0,
+                duration_ms: 30_000,
+                completeness: Completeness::Complete,
+                contacts: [RobotIdHash(1)].into(),
+            };
+            let robot = "robot".parse().unwrap();
+            let acknowledgement = history.store_report(read_monotonic_time(), &robot, report);
+            acknowledgement.unwrap().synced_bits != 0
+        };
+        let mut file = ContactFile::new(directory.path().join("test.contacts"));
+        file.rewrite_reports(&history, boot).unwrap();
+        file.writer = Some(File::open(&file.path).unwrap());
+        assert!(!is_synced());
+        assert!(file.append_reports(&history, boot, true).is_err());
+        assert!(!file.is_open() && !is_synced());
+        file.rewrite_reports(&history, boot).unwrap();
+        assert!(is_synced());
+        assert!(load_file(&file.path, &ContactHistory::default(), boot).unwrap());
+    }
+}

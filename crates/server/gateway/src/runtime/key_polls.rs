@@ -10,7 +10,7 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{Backoff, Digest, ReplicaId, TrustBundle};
 use qlease_registry::{Request, Response};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::fetches::ReplicaClient;
 use crate::reader_keys::{Access, KeyList, ReaderKeys};
@@ -82,6 +82,19 @@ impl KeyPoll {
                 return self.get_access(key);
             }
         }
+    }
+
+    /// Does [`Self::fetch_access`], and repeats it once new requests are due. The latest answers can
+    /// precede the key's addition or a change of epoch.
+    pub(super) async fn confirm_key(self: &Arc<Self>, key: &Digest, timeout: Duration) -> Access {
+        let deadline = Instant::now() + timeout;
+        let access = self.fetch_access(key, timeout).await;
+        let retry_time = Instant::now() + REQUEST_INTERVAL_MIN;
+        if access == Access::Confirmed || retry_time >= deadline {
+            return access;
+        }
+        sleep_until(retry_time).await;
+        self.fetch_access(key, deadline - retry_time).await
     }
 
     /// Returns the access of `key` by the answers so far.

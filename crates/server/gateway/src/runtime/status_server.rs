@@ -164,11 +164,14 @@ impl StatusServer {
         key: &Digest,
         required: Access,
     ) -> Result<Option<SemaphorePermit<'_>>, AcquireError> {
-        let timeout = match required {
-            Access::Confirmed => CONFIRMATION_TIMEOUT,
-            _ => MODE_CONFIRMATION_TIMEOUT,
+        let keys = &self.operator_keys;
+        let fetch_access = || async {
+            match required {
+                Access::Confirmed => keys.confirm_key(key, CONFIRMATION_TIMEOUT).await,
+                _ => keys.fetch_access(key, MODE_CONFIRMATION_TIMEOUT).await,
+            }
         };
-        while self.operator_keys.fetch_access(key, timeout).await >= required {
+        while fetch_access().await >= required {
             if let Ok(permit) = self.operator_responses.try_acquire() {
                 return Ok(Some(permit));
             }

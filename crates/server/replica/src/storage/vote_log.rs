@@ -274,6 +274,34 @@ mod tests {
     }
 
     #[test]
+    fn final_record_that_is_torn_in_both_files_needs_no_repair() {
+        let directory = tempfile::tempdir().unwrap();
+        let open = || {
+            let directory = LockedDirectory::open(directory.path(), open_storage_file).unwrap();
+            VoteLog::open(&directory, false).unwrap()
+        };
+        for record in [&b"prevote"[..], b"precommit"] {
+            open().append_record(4, record, true).unwrap();
+        }
+        let files = [VOTE_LOG_FILE_NAME, VOTE_COPY_FILE_NAME]
+            .map(|name| directory.path().join(name))
+            .map(|path| (fs::read(&path).unwrap(), path));
+        for lost_size in 1..=FRAME_HEADER_BYTES + b"precommit".len() {
+            for (contents, path) in &files {
+                fs::write(path, &contents[..contents.len() - lost_size]).unwrap();
+            }
+            open().append_record(4, b"nil", true).unwrap();
+            let votes = open().read_records().unwrap();
+            assert_eq!(
+                votes.records,
+                [&b"prevote"[..], b"nil"],
+                "{lost_size} bytes"
+            );
+            assert_eq!(votes.damaged_height, None);
+        }
+    }
+
+    #[test]
     fn final_record_truncated_at_any_byte_needs_no_repair() {
         let (file, contents) = create_log(&[(4, b"prevote"), (4, b"precommit")]);
         let last_record_offset = contents.len() - FRAME_HEADER_BYTES - b"precommit".len();

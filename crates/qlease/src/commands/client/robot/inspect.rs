@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use qlease_client::inventory::write_inventory_csv;
-use qlease_client::{Explanation, Exposure, ExposurePeriod, RobotView, Selector};
+use qlease_client::{Explanation, Exposure, RobotView, Selector};
 use qlease_config::{OutputKind, write_output_file};
 use qlease_core::RobotId;
 use serde_json::json;
@@ -83,13 +83,13 @@ pub async fn explain_robot(
     arguments: ExplainArguments,
     session: &OperatorSession,
 ) -> anyhow::Result<()> {
-    let period = (arguments.contacts || arguments.since.is_some() || arguments.until.is_some())
-        .then(|| ExposurePeriod::new(arguments.since, arguments.until))
-        .transpose()?;
-    let explanation = session.client.explain_robot(&arguments.id).await?;
-    let exposure = match period {
-        Some(period) => Some(session.client.find_exposure(&explanation, period).await),
-        None => None,
+    let (client, since, until) = (&session.client, arguments.since, arguments.until);
+    let explanation = client.explain_robot(&arguments.id).await?;
+    let exposure = if arguments.contacts || since.is_some() || until.is_some() {
+        let period = client.parse_exposure_period(since, until).await?;
+        Some(client.find_exposure(&explanation, period).await)
+    } else {
+        None
     };
     let output = ExplainOutput {
         explanation,
