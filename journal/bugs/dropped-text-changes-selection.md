@@ -9,6 +9,7 @@
   | `audit list --csv` with the addition of the operator `eva` | The robot `eva` was revoked, and `--block-unknown` blocked the names of sites. |
   | `{"id": "n-1", "contacts": [{"id": "n-3"}]}` with `--column id` | n-3 was selected, and n-1 was not. |
   | `n-2, n-4` under a wider table | n-4 stayed active. |
+  | A line with the ID `-` | That robot stayed active. Without a quorum, it is still taken for a horizontal rule. |
   | A stray quotation mark before `Atlas`, or without a quorum before `102` | That robot stayed active. |
 
 - **Cause:** The safety argument needs every dropped part of a text to be either named by `--column` or written by qlease. These parts were neither.

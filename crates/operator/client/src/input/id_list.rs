@@ -25,7 +25,21 @@ pub(crate) fn read_id_list(text: &str, column: Option<&str>) -> IdList {
     if let Some(json) = read_json(&text) {
         return json.read_rows(column).unwrap_or_else(|| read_lines(&text));
     }
-    read_table(&text, column).unwrap_or_else(|| read_lines(&text))
+    let mut list = read_table(&text, column).unwrap_or_else(|| read_lines(&text));
+    list.rows.extend(list_rule_rows(&text));
+    list.rows.sort_by_key(|row| row.number);
+    list
+}
+
+/// Lists the horizontal rules that are also valid IDs, such as `-`.
+fn list_rule_rows(text: &str) -> impl Iterator<Item = Row> {
+    let rules = (1..).zip(text.lines()).filter(|(_, line)| is_blank(line));
+    rules.filter_map(|(number, line)| {
+        Some(Row {
+            dropped_words: vec![RobotId::new(&clean_word(line)).ok()?],
+            ..Row::new(number, line.trim().into(), RowContent::Words(Vec::new()))
+        })
+    })
 }
 
 impl IdList {

@@ -116,6 +116,7 @@ fn list_mentions(row: &Row, is_text: bool, matches: &Matches) -> Vec<RobotId> {
         return words.collect();
     }
     // An ID can start or end with the punctuation that a scan removes.
+    let words = words.chain(row.dropped_words.iter().cloned());
     let ids = words.filter(|word| matches.find_robot(word).is_some());
     scan_words(&row.text).into_iter().chain(ids).collect()
 }

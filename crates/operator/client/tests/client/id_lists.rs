@@ -403,6 +403,16 @@ async fn header_selects_no_robot_with_the_name_of_a_column() {
 }
 
 #[tokio::test]
+async fn horizontal_rule_that_is_a_robot_is_offered() {
+    let cluster = start_fleet().await;
+    cluster.enrol_robot("-").await;
+    for selector in [select_text("-\nn-1"), select_column("id\n\"-\"\nn-1", "id")] {
+        let list = plan_revocation(&cluster, &selector).await.unwrap_err();
+        assert!(list.to_string().contains("you mean: - n-1"), "{list}");
+    }
+}
+
+#[tokio::test]
 async fn unknown_id_that_contains_an_active_robot_is_not_blocked() {
     let cluster = start_fleet().await;
     let selector = select_text("n-1..n-4 n-2… n-3.site.example n-1:n-2 m-1.site.example n-12");
