@@ -55,4 +55,4 @@ gave 12% over 30 s, and 4% in their second half. That remains a limit.
 The library first encoded and sent each scan in the caller's thread. With 20 detections, the median was 80 µs at 100 calls a second on shared cores. Now
 the caller only copies the scan, another thread polls for it every 20 ms, and earlier scans are replayed only when a new pose does not match by itself.
 That gave 25 µs, but on a core of its own and with link-time optimization, so the gains are not separated. At 1,000 calls a second the median is 7 µs,
-so the rest is cold caches.
+so the rest is probably cold caches; no idle machine was measured.
