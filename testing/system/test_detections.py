@@ -172,3 +172,17 @@ def test_observe_only_agent_and_doctor_show_an_understated_error(site: Cluster) 
     assert status["limited_percent"] > 90
     output = site.run_qlease("agent doctor --config", observer.config_file, check=False).stdout
     assert "understated error" in output and "every near robot sends its pose" in output
+
+
+def test_lift_without_zones_identifies_a_robot_and_lends_no_trust(site: Cluster) -> None:
+    (robot,) = site.start_agents("amr-1")
+    (lift,) = site.enrol_agents("lift-1", zones="")
+    lift.start_process()
+    lift.wait_for_lease()
+
+    def check_each_other() -> bool:
+        responses = [check_scan(lift, 0, [1]), check_scan(robot, 1, [0])]
+        expected = [[("amr-1", None)], [("lift-1", "zone_not_admitted")]]
+        return list(map(list_matches, responses)) == expected
+
+    wait_until(check_each_other, "only the robot is trusted")
