@@ -56,13 +56,18 @@ fn fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory() {
 
 #[test]
 #[ignore = "takes 20 s"]
-fn renewals_write_nothing_to_disk() {
+fn renewals_write_nothing_and_outlast_full_disks() {
     let overrides = r#"
         duration_s = 8
         decisions.rate_per_minute = 0
         faults = [{ at_s = 0, kind = "full_disk", replicas = [0, 1, 2, 3, 4, 5, 6] }]"#;
     let report = Scenario::read_file("reference", overrides).run_without_violation();
-    assert_eq!(report.get_number("faults/0/evidence/refused_writes"), 0.0);
+    assert_eq!(
+        report.get_number("faults/0/evidence/stopped_processes"),
+        0.0
+    );
+    // Each replica tries to store its attested time once a second (R7). Any other refused write stops it.
+    assert!((7.0..=7.0 * 10.0).contains(&report.get_number("faults/0/evidence/refused_writes")));
     assert!(report.get_number("renewal_count") >= 3.0 * report.get_number("robot_count"));
 }
 

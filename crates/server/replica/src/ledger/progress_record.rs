@@ -8,6 +8,7 @@
 //! Everything else in the record is synced in the background. The vote log has its own copy.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Height, ReplicaId, TrustBundle, codec};
@@ -50,6 +51,7 @@ pub(super) struct ProgressRecord {
     must_exist: bool,
     has_changed: bool,
     attested_time: Option<AttestedTime>,
+    has_new_time: bool,
 }
 
 impl ProgressRecord {
@@ -70,6 +72,7 @@ impl ProgressRecord {
                 .is_some(),
             has_changed: true,
             attested_time: None,
+            has_new_time: false,
         };
         for (index, mark) in (0..=u8::MAX).zip(marks) {
             // A mark that cannot be decoded is lost like a damaged one, until the peer's next heartbeat.
@@ -145,7 +148,7 @@ impl ProgressRecord {
             ..held
         });
         if time > due {
-            (self.attested_time, self.has_changed) = (time, true);
+            (self.attested_time, self.has_new_time) = (time, true);
         }
     }
 
@@ -183,13 +186,15 @@ impl ProgressRecord {
         }
     }
 
-    /// Writes the record without a sync.
+    /// Writes the record without a sync. Renewals need no free space, so a full disk may refuse a write
+    /// that only advances the attested time.
     pub(super) fn write_changes(
         &mut self,
         storage: &mut dyn Storage,
         replica_count: usize,
     ) -> Result<(), StorageError> {
-        if !std::mem::take(&mut self.has_changed) {
+        let has_changed = std::mem::take(&mut self.has_changed);
+        if !std::mem::take(&mut self.has_new_time) && !has_changed {
             return Ok(());
         }
         let mut records = vec![codec::encode(&self.own)];
@@ -198,6 +203,14 @@ impl ProgressRecord {
         records.extend(ids.map(|id| codec::encode(&self.marks.get(&id))));
         records.insert(SECOND_COPY_INDEX, records[0].clone());
         records.push(codec::encode(&(ATTESTED_TIME_TAG, self.attested_time)));
-        storage.write_progress_records(&records)
+        match storage.write_progress_records(&records) {
+            Err(StorageError::Io { cause, .. })
+                if !has_changed && matches!(cause.kind(), StorageFull | QuotaExceeded) =>
+            {
+                tracing::warn!(%cause, "cannot store the attested time");
+                Ok(())
+            }
+            result => result,
+        }
     }
 }
