@@ -147,8 +147,11 @@ def verify_entry(entry: Entry, bundle: Bundle, cluster_and_epoch: bytes, header_
     return min(expiry + index * step_ms * 1000, TIME_MAX)
 
 
-def verify_lease(lease: bytes, bundle: Bundle, wall_time_us: int) -> int:
-    """Return the expiry of `lease` in microseconds, or raise InvalidLeaseError."""
+def verify_lease(lease: bytes, bundle: Bundle, wall_time_us: int, duration_us: int = 0) -> int:
+    """Return the expiry of `lease` in microseconds, or raise InvalidLeaseError.
+
+    The lease must be valid at `wall_time_us`, or become so within `duration_us`.
+    """
     reader = Reader(lease)
     require(len(lease) <= 262_144 and reader.read_integer(1) == 1)
     cluster = reader.read_array(16)
@@ -181,7 +184,8 @@ def verify_lease(lease: bytes, bundle: Bundle, wall_time_us: int) -> int:
     )
     timing = bundle["timing"]
     lifetime_max_ms = timing["lease_duration_ms"] + timing["drift_allowance_ms"] + 50
-    require(expiries[-quorum_size] <= wall_time_us + 1000 * lifetime_max_ms, "issued_in_future")
+    expiry_max_us = wall_time_us + duration_us + 1000 * lifetime_max_ms
+    require(expiries[-quorum_size] <= expiry_max_us, "issued_in_future")
     return expiries[-quorum_size]
 
 

@@ -74,7 +74,7 @@ class InputTopic(Generic[Message, Value]):
         }
         self._event_indexes = count(1)
         self._guids_by_handle: dict[int, str] = {}
-        # An undecodable message names no publisher, so each error has the GUIDs of all possible ones.
+        # An undecodable message names no publisher, so its error has all possible GUIDs.
         self._errors_by_reader: dict[int, tuple[str, set[str]]] = {}
         self._stalls = StallTracker()
         self._polled_at = -math.inf

@@ -58,7 +58,9 @@ def decode_lease(bundles: dict[int, Json], event: Event) -> Lease | str:
         header_hash = hashlib.sha256(reader.get_bytes_since(header_start)).hexdigest()
         if epoch not in bundles:
             return f"the history has no trust bundle of epoch {epoch}"
-        expiry = verify_lease(data, bundles[epoch], event.start_us + event.wall_offset_us)
+        # The lease can have been issued at any time while the command ran.
+        start_us, duration_us = event.start_us + event.wall_offset_us, event.end_us - event.start_us
+        expiry = verify_lease(data, bundles[epoch], start_us, duration_us)
     except InvalidLeaseError as error:
         return str(error)
     return Lease(robot, key_hash, zones, version, epoch, site_id, site_version, header_hash, expiry)
