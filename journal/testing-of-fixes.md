@@ -181,6 +181,7 @@ On 6cea72a, all 95 reproductions of the bugs of 0.3.0 were absent.
 | Clocks | A backward step of 40 s while all replicas were down, with an emptied disk and a further restart: a restarted agent had no lease for 45 s. 450 leases verified with a clock 250 ms slow, 200 ms slow or 250 ms fast. |
 | Reports | A withdrawn gateway key, and a full disk with a kill and a rotation |
 | Challenges | Pending across a rotation, a reload of the same bundle, and restarts of the gateways or the robot |
+| Feeds | 38 rounds with a paused and then two killed replicas on 2 Mbit/s, with rotations and restarts of gateways. No feed was suspended, but gateways rejected one preimage and one signature of correct replicas, for an unknown cause. |
 
 The tester found bugs in [moves](bugs/contacts-hide-moved-witness.md), [the reader's clock](bugs/reader-clock-shifts-periods.md), [quick restarts](bugs/quick-restart-hides-lost-contact.md),
 [rotations](bugs/rotation-withholds-contacts.md) and [a challenge's timeout](bugs/challenge-exceeds-its-timeout.md). Two refusals are unchanged. A reload of a later epoch than the
