@@ -158,6 +158,8 @@ def run_cluster(directory: Path) -> Iterator[Path]:
     """Run `qlease dev` in `directory`, and yield its operator configuration."""
     operator_config = directory / "cluster/operator.toml"
     with Workspace(directory, operator_config) as workspace:
-        workspace.start_program(QLEASE, "dev", "--data-dir", operator_config.parent, "--robots=30")
+        workspace.start_program(
+            QLEASE, "dev", "--data-dir", operator_config.parent, "--robots=30", "--neighbours=10"
+        )
         wait_until(operator_config.exists)
         yield operator_config

@@ -35,6 +35,7 @@ mod options;
 mod pending;
 mod plan;
 mod plan_notes;
+mod positions;
 mod read;
 mod read_quorum;
 mod report;
@@ -72,6 +73,7 @@ pub use pending::{DecisionFailure, read_decision_file};
 pub use plan_notes::{
     CorrectedId, RevocationSummary, StillRevokedRobot, UnappliedCause, UnappliedId,
 };
+pub use positions::SitePositions;
 pub use qlease_core::status::ReportedMode;
 pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
 pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};

@@ -18,6 +18,7 @@ import { createChangePage } from "./pages/change.js";
 import { createContactPage } from "./pages/contacts.js";
 import { createDecisionPage } from "./pages/decision.js";
 import { createFleetPage, createSitePage } from "./pages/fleet.js";
+import { createFloorPage } from "./pages/floor.js";
 import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
@@ -47,6 +48,7 @@ const REFRESH_INTERVAL_MS = 2000;
 /** @type {Record<string, PageFactory[]>} The pages of each section, without and with a key. */
 const SECTIONS = {
   fleet: [createFleetPage, createSitePage],
+  floor: [createFloorPage, createFloorPage],
   robots: [createRobotListPage, createRobotPage],
   contacts: [createRobotListPage, createContactPage],
   change: [createChangePage, createOperationPage],

@@ -40,6 +40,26 @@ paths:
           description: Zones in order of creation
           content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Zone" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /sites/{site}/floors:
+    get:
+      operationId: listFloors
+      summary: The site's signed map
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200":
+          description: Floors in order of their map IDs
+          content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/Floor" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /sites/{site}/positions:
+    get:
+      operationId: listPositions
+      summary: The robots' last positions and unmatched detections, as the gateways report them
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }]
+      responses:
+        "200":
+          description: Unverified reports. Gateways withhold them unless a quorum confirms the console's key.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Positions" } } }
+        default: { $ref: "#/components/responses/Error" }
   /robots:
     get:
       operationId: listRobots
@@ -369,6 +389,44 @@ components:
       type: object
       required: [name, modes]
       properties: { name: { type: string }, modes: { $ref: "#/components/schemas/ModeCounts" } }
+    PositionMm: { type: array, items: { type: integer }, minItems: 2, maxItems: 2, description: x and y in millimetres }
+    Floor:
+      type: object
+      required: [map_id, map_tag, polygons]
+      properties:
+        map_id: { type: string }
+        map_tag: { type: integer, description: The hash of map_id by which positions name the floor }
+        polygons:
+          type: array
+          items:
+            type: object
+            required: [zone, vertices_mm]
+            properties: { zone: { type: string }, vertices_mm: { type: array, items: { $ref: "#/components/schemas/PositionMm" } } }
+    Positions:
+      type: object
+      required: [groups, unmatched, unlocated_count, warnings]
+      properties:
+        groups:
+          type: array
+          items:
+            type: object
+            required: [map_tag, is_revoked, mode, is_current, ids, positions_mm]
+            properties:
+              map_tag: { type: integer }
+              is_revoked: { type: boolean }
+              mode: { $ref: "#/components/schemas/Mode" }
+              is_current: { type: boolean, description: Whether the positions were at most 3 s old when their gateways answered }
+              ids: { type: array, items: { type: string } }
+              positions_mm: { type: array, description: In the order of ids, items: { $ref: "#/components/schemas/PositionMm" } }
+        unmatched:
+          type: array
+          description: Detections that limit their reporter's speed. Several robots can report one object.
+          items:
+            type: object
+            required: [map_tag, position_mm, reported_by]
+            properties: { map_tag: { type: integer }, position_mm: { $ref: "#/components/schemas/PositionMm" }, reported_by: { type: string } }
+        unlocated_count: { type: integer, description: Robots without a position from the last 10 minutes }
+        warnings: { type: array, items: { type: string } }
     Operator:
       type: object
       required: [name, role, fingerprint, person]

@@ -102,6 +102,7 @@ impl Console {
             pending_errors,
             feed_warnings,
             disks,
+            positions: Default::default(),
         });
         let router = create_router(state, token.clone(), proxy);
         tasks.spawn(monitor.poll_cluster(snapshot_sender));

@@ -61,10 +61,12 @@ export async function startClusterOnSmallDisk() {
   };
 }
 
+/** Without `neighbourCount`, the robots move on a map. */
 export async function startCluster(robotCount, neighbourCount) {
+  const options = neighbourCount === undefined ? [] : ["--neighbours", neighbourCount];
   const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
   const dev = await startProcess(
-    ["dev", "--data-dir", directory, "--robots", robotCount, "--neighbours", neighbourCount],
+    ["dev", "--data-dir", directory, "--robots", robotCount, ...options],
     "kill -CONT",
   );
   const nodes = listChildProcesses(dev.child);

@@ -20,7 +20,8 @@ export const pageErrors = [];
 
 before(async () => {
   // The changing neighbours of a revoked robot slow down too, so counts by mode are exact only without any.
-  cluster = await startCluster(180, process.argv[1].endsWith("contacts.test.js") ? 10 : 0);
+  const neighbourCount = process.argv[1].endsWith("contacts.test.js") ? 10 : 0;
+  cluster = await startCluster(180, process.argv[1].endsWith("floor.test.js") ? undefined : neighbourCount);
   callApi = await createApiClient(cluster);
   browser = await chromium.launch({
     executablePath: execSync("command -v chromium").toString().trim(),

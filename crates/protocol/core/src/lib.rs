@@ -29,6 +29,7 @@ pub mod exposure;
 pub mod feed;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
+pub mod floor_plan;
 mod fn_dsa;
 pub mod grant;
 pub mod header;

@@ -177,6 +177,15 @@ impl<'a> Scan<'a> {
         GATE_SIGMA_COUNT * self.values.position_sigma_m
     }
 
+    /// Returns the position of `detection` in the map's frame.
+    pub fn locate_detection(&self, detection: &Detection) -> [f64; 2] {
+        let ([x, y], (sine, cosine)) = (self.values.position_m, self.yaw.sin_cos());
+        [
+            x + cosine * detection.x - sine * detection.y,
+            y + sine * detection.x + cosine * detection.y,
+        ]
+    }
+
     /// Returns whether the object of `detection` can be within the neighbour radius.
     pub fn is_near(&self, detection: &Detection) -> bool {
         let radius_m = self.values.neighbour_radius_m + GATE_SIGMA_COUNT * detection.sigma_m;

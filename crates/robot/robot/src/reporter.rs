@@ -6,7 +6,8 @@
 use core::mem::{Discriminant, discriminant};
 
 use qlease_core::MonotonicTime;
-use qlease_core::session::SYNC_PERIOD_MAX;
+use qlease_core::floor_plan::{PositionMm, UNMATCHED_COUNT_MAX};
+use qlease_core::session::{SYNC_PERIOD_MAX, SyncItem};
 use qlease_core::status::{
     ConservativeReason, REPORT_INTERVAL, Report, RobotStatus, SlowdownReason, SurroundingsReason,
 };
@@ -24,6 +25,8 @@ pub(crate) struct StatusReporter {
     /// What limits the speed, if anything does.
     mode: Option<Discriminant<SlowdownReason>>,
     mode_start_time: MonotonicTime,
+    /// The unmatched detections of the last scan that no sync has had yet.
+    unmatched_mm: [Option<PositionMm>; UNMATCHED_COUNT_MAX],
 }
 
 impl StatusReporter {
@@ -37,6 +40,7 @@ impl StatusReporter {
             has_lease: false,
             mode: Some(mode),
             mode_start_time: now,
+            unmatched_mm: Default::default(),
         }
     }
 
@@ -86,6 +90,16 @@ impl StatusReporter {
             },
             is_observe_only: self.is_observe_only,
         })
+    }
+
+    pub(crate) fn set_unmatched(&mut self, mut positions_mm: impl Iterator<Item = PositionMm>) {
+        self.unmatched_mm.fill_with(|| positions_mm.next());
+    }
+
+    /// Takes the unmatched detections for a scheduled sync. The next scan replaces lost ones.
+    pub(crate) fn take_unmatched_items(&mut self) -> impl Iterator<Item = SyncItem> + use<> {
+        let positions_mm = core::mem::take(&mut self.unmatched_mm);
+        positions_mm.into_iter().flatten().map(SyncItem::Unmatched)
     }
 
     /// Handles the reply to a scheduled sync.

@@ -154,6 +154,15 @@ impl Robot {
         }
     }
 
+    /// Sets the detections that limit the speed because they match no robot, in the frame of the
+    /// robot's pose. The next scheduled sync gives the first few to the gateway, for operators to see.
+    pub fn set_unmatched_detections(
+        &mut self,
+        positions_mm: impl Iterator<Item = qlease_core::floor_plan::PositionMm>,
+    ) {
+        self.reporter.set_unmatched(positions_mm);
+    }
+
     /// Returns the motion mode at `now`.
     #[inline]
     pub fn get_motion_mode(&self, now: MonotonicTime) -> MotionMode {

@@ -32,4 +32,4 @@ pub use runner::{Extension, NoExtension, RunContext, RunOptions, run_scenario};
 pub use scenario::{Scenario, ScenarioError};
 pub use time::{RunClock, RunTime};
 pub use virtual_time::{ReplicaHook, ReplicaSecrets};
-pub use world::{Eligibility, RobotIndex, World};
+pub use world::{Eligibility, RobotIndex, SIMULATED_MAP_ID, World, compute_floor_size_m};

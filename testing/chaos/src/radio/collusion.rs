@@ -199,7 +199,7 @@ impl RobotHook for Collusion {
             let proofs = set.iter().flat_map(|set| &set.proofs);
             let exchange_peers = sync.items.iter().filter_map(|item| match item {
                 SyncItem::Exchange { peer, .. } => Some(peer),
-                SyncItem::LookUp(_) => None,
+                SyncItem::LookUp(_) | SyncItem::Unmatched(_) => None,
             });
             for peer in proofs
                 .filter_map(|item| self.sessions.find_robot(&item.peer))

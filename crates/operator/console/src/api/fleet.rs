@@ -205,7 +205,10 @@ pub(super) fn get_sites(snapshot: &Snapshot) -> Result<&[SiteSummary], ApiError>
     Ok(&snapshot.registry.sites)
 }
 
-fn find_site<'a>(snapshot: &'a Snapshot, name: &str) -> Result<&'a SiteSummary, ApiError> {
+pub(super) fn find_site<'a>(
+    snapshot: &'a Snapshot,
+    name: &str,
+) -> Result<&'a SiteSummary, ApiError> {
     let site = get_sites(snapshot)?.iter().find(|site| site.name == name);
     site.ok_or_else(|| ApiError::NotFound(format!("site {name:?}")))
 }

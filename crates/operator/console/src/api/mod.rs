@@ -2,6 +2,7 @@
 
 mod decisions;
 mod fleet;
+mod floor_plan;
 mod join;
 mod operations;
 mod robots;
@@ -16,6 +17,7 @@ use axum::routing::{get, post};
 use qlease_client::{Client, DiskForecast};
 use tokio::sync::watch;
 
+pub(crate) use self::floor_plan::PositionCache;
 use crate::error::ApiError;
 use crate::monitor::Snapshot;
 use crate::operation::OperationTable;
@@ -37,6 +39,7 @@ pub(crate) struct ApiState {
     pub(crate) pending_errors: watch::Receiver<Vec<String>>,
     pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
+    pub(crate) positions: PositionCache,
 }
 
 impl ApiState {
@@ -60,6 +63,8 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/overview", get(fleet::get_overview))
         .route("/history", get(fleet::get_history))
         .route("/sites/{site}/zones", get(fleet::list_zones))
+        .route("/sites/{site}/floors", get(floor_plan::list_floors))
+        .route("/sites/{site}/positions", get(floor_plan::list_positions))
         .route("/robots", get(robots::list_robots))
         .route("/robots/{id}", get(robots::get_robot))
         .route("/robots/{id}/report", get(robots::get_report))

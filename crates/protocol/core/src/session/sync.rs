@@ -157,6 +157,9 @@ pub enum SyncItem {
     /// Asks for the grant with an index that a delivery has named, and for that robot's proof in the
     /// inbox, which is then named by ID.
     LookUp(#[borsh(serialize_with = "write_index", deserialize_with = "read_index")] GrantIndex),
+    /// The position of a detection that limits the sender's speed because it matches no robot. It is
+    /// only shown to operators.
+    Unmatched(crate::floor_plan::PositionMm),
 }
 
 /// A step of a key exchange between two robots. `Key` is the sender's ML-KEM-512 public key.

@@ -1,6 +1,7 @@
 //! `qlease dev`: runs a cluster, a simulated fleet and the console on one machine.
 
 pub mod fleet;
+mod map;
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -33,15 +34,16 @@ pub struct DevArguments {
     #[arg(long = "robots", value_name = "N", default_value_t = fleet::get_default_robot_count())]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     robot_count: u32,
-    /// Mean number of neighbours of a simulated robot. Those of a revoked robot slow down too
-    #[arg(long = "neighbours", value_name = "N", default_value_t = 10)]
-    neighbour_count: u8,
+    /// Give robots no positions and sites no map. Each robot instead meets this mean number of
+    /// neighbours, whose IDs it reads. Those of a revoked robot slow down too
+    #[arg(long = "neighbours", value_name = "N")]
+    neighbour_count: Option<u8>,
 }
 
 #[tokio::main(worker_threads = 4)]
 pub async fn run_command(arguments: &DevArguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let world = fleet::create_world(arguments.robot_count, arguments.neighbour_count)?;
+    let world = World::new(fleet::create_scenario(arguments.robot_count)?)?;
     let site_names = world
         .get_scenario()
         .sites
@@ -56,19 +58,23 @@ pub async fn run_command(arguments: &DevArguments) -> anyhow::Result<()> {
     let config_file = cluster.get_layout().get_operator_config_file();
     remove_if_present(&config_file)?;
     let result = tokio::select! {
-        result = run_cluster(&cluster, &world) => result,
+        result = run_cluster(&cluster, &world, arguments.neighbour_count) => result,
         () = shutdown => Ok(()),
     };
     remove_if_present(&config_file)?;
     result
 }
 
-async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()> {
+async fn run_cluster(
+    cluster: &LocalCluster,
+    world: &World,
+    neighbour_count: Option<u8>,
+) -> anyhow::Result<()> {
     let config = cluster.get_operator_config();
     let directory = cluster.get_layout().get_directory();
     cluster.start_all()?;
     tokio::select! {
-        result = timeout(START_TIMEOUT, prepare_cluster(cluster, world)) => {
+        result = timeout(START_TIMEOUT, prepare_cluster(cluster, world, neighbour_count.is_none())) => {
             result.with_context(|| format!("cluster is not ready after {START_TIMEOUT:?}; see the logs in {}", directory.display()))??;
         }
         message = wait_for_node_exit(cluster) => anyhow::bail!(message),
@@ -86,7 +92,7 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
         .arg("dev-fleet")
         .arg(config_file)
         .arg(world.count_robots().to_string())
-        .arg(world.get_scenario().neighbours.mean_count.to_string());
+        .args(neighbour_count.map(|count| count.to_string()));
     let fleet_log_file = directory.join("fleet.log");
     let mut fleet = ChildProcess::spawn(command, &fleet_log_file)?;
     loop {
@@ -104,11 +110,24 @@ async fn run_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()
 }
 
 /// Enrols the fleet and waits until every gateway serves the resulting site versions.
-async fn prepare_cluster(cluster: &LocalCluster, world: &World) -> anyhow::Result<()> {
+async fn prepare_cluster(
+    cluster: &LocalCluster,
+    world: &World,
+    has_maps: bool,
+) -> anyhow::Result<()> {
     let config = &cluster.get_operator_config();
     let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(START_TIMEOUT);
     register_gateway_keys(&client, cluster).await?;
     enrol_fleet(&client, world).await?;
+    for site in world.get_scenario().sites.iter().filter(|_| has_maps) {
+        // The user may have raised the approval threshold since an earlier start.
+        if let Err(error) = map::publish_floor(&client, &site.name, site.robot_count).await {
+            print_note(format_args!(
+                "the map of {} is not updated: {error:#}",
+                site.name
+            ));
+        }
+    }
     let commands = client.plan_gateway_publication(None).await?.commands;
     client.submit_commands(commands, "local gateways").await?;
     for site in client.list_sites().await? {

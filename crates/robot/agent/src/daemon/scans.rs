@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qlease_core::floor_plan::convert_to_mm;
 use qlease_core::pose::Pose;
 use qlease_core::site_map::SiteMap;
 use qlease_core::{Digest, MonotonicTime, SitePolicy};
@@ -56,6 +57,16 @@ impl ContactTracker {
             && robot
                 .get_grant()
                 .is_some_and(|grant| !grant.zones.is_empty());
+        let unmatched = scan
+            .get_detections()
+            .iter()
+            .zip(matches)
+            .filter(|(_, entry)| {
+                is_relevant && is_lasting && entry.is_limiting && entry.robot_id.is_none()
+            });
+        robot.set_unmatched_detections(
+            unmatched.map(|(detection, _)| convert_to_mm(scan.locate_detection(detection))),
+        );
         let untrusted_ids =
             untrusted_ids.filter(|robot_id| is_relevant && (robot_id.is_some() || is_lasting));
         self.limit_causes

@@ -268,7 +268,10 @@ impl Robot {
             sync.report = self.reporter.create_report(now, &self.view, reason);
         }
         let (peers, mut context) = self.borrow_peers(now);
-        let proofs = peers.collect_proofs(&mut context, gateway, scope);
+        let mut proofs = peers.collect_proofs(&mut context, gateway, scope);
+        if scope == ProofScope::All {
+            proofs.items.extend(self.reporter.take_unmatched_items());
+        }
         self.send_with_proofs(gateway, sync, proofs);
     }
 

@@ -1,6 +1,6 @@
 //! The status reports of a revoked robot.
 
-use qlease_core::session::{SessionRequest, Sync, decode_unverified_request};
+use qlease_core::session::{SessionRequest, Sync, SyncItem, decode_unverified_request};
 use qlease_core::status::{Report, SlowdownReason};
 use qlease_core::{ClockReading, MonotonicTime};
 use qlease_fixtures::TestCluster;
@@ -106,4 +106,41 @@ fn bundle_of_a_replaced_cluster_is_an_invalid_reply_whichever_cluster_is_further
             harness.run_for(100);
         }
     }
+}
+
+#[test]
+fn unmatched_detections_are_sent_once_and_bounded() {
+    let Harness {
+        mut site,
+        mut robot,
+        ..
+    } = Harness::new(CHAIN_LENGTH, |config| config.gateways.truncate(1));
+    let mut items = Vec::new();
+    for now_ms in (100_000..120_000).step_by(5) {
+        let now = MonotonicTime::from_millis(now_ms);
+        let clock = ClockReading {
+            monotonic: now,
+            wall: get_true_time(now),
+        };
+        if now_ms == 110_000 {
+            robot.set_unmatched_detections((0..100).map(|x| [x, -7]));
+        }
+        let mut replies = site.run_step(now);
+        robot.handle_timeout(clock);
+        while let Some(transmit) = robot.poll_transmit() {
+            let source = ([127, 0, 0, 2], 1).into();
+            replies.extend(site.handle_datagram(now, 0, source, &transmit.payload));
+            if let Ok((_, SessionRequest::Sync(sync))) =
+                decode_unverified_request(&transmit.payload)
+            {
+                items.extend(sync.items);
+            }
+        }
+        for (index, _, datagram) in replies {
+            robot
+                .handle_datagram(clock, get_gateway_address(index), &datagram)
+                .unwrap();
+        }
+    }
+    assert_eq!(items, [0, 1, 2, 3].map(|x| SyncItem::Unmatched([x, -7])));
 }

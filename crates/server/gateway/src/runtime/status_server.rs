@@ -1,4 +1,4 @@
-//! Serves robots' status reports and join requests to operators, one request for each TLS connection.
+//! Serves robots' status reports, positions and join requests to operators, one request for each TLS connection.
 
 use std::error::Error;
 use std::io;
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_core::exposure::{ExposureQuery, ExposureResponse};
+use qlease_core::floor_plan::{PositionQuery, PositionResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
     REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
@@ -146,6 +147,15 @@ impl StatusServer {
                 permit,
             ));
         }
+        if let Ok(PositionQuery::ListPositions) =
+            codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)
+        {
+            let permit = self.admit_operator(&key, Access::Confirmed).await?;
+            return Ok((
+                codec::encode(&self.list_positions(permit.is_some())),
+                permit,
+            ));
+        }
         let request: SiteStatusRequest = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)?;
         let permit = if self.gateway_keys.get_access(&key) == Access::Refused {
             self.admit_operator(&key, Access::Known).await?
@@ -221,6 +231,13 @@ impl StatusServer {
                 status_table.list_reports(now, &catalog.read().site, request.robot.as_ref())
             }),
         }
+    }
+
+    fn list_positions(&self, is_operator: bool) -> PositionResponse {
+        let sessions = &self.shared.status_table.sessions;
+        is_operator.then(|| {
+            sessions.list_positions(read_monotonic_time(), &self.shared.catalog.read().site)
+        })
     }
 
     fn list_join_requests(&self, query: &JoinQuery, is_operator: bool) -> JoinRequestList {

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hashbrown::{DefaultHashBuilder, HashMap};
 use parking_lot::Mutex;
-use qlease_core::pose::PoseValues;
+use qlease_core::pose::{MapTag, PoseValues};
 use qlease_core::{GrantIndex, MonotonicTime};
 use smallvec::SmallVec;
 
@@ -66,6 +66,11 @@ impl Path {
 
     pub(super) fn get_position_m(&self) -> [f32; 2] {
         self.position_m
+    }
+
+    /// Returns the map and the time of [`Self::get_position_m`].
+    pub(super) fn get_origin(&self) -> (MapTag, MonotonicTime) {
+        (MapTag(self.map_id), self.start_time)
     }
 
     fn extrapolate_position(&self, time: MonotonicTime) -> [f32; 2] {
@@ -223,7 +228,6 @@ fn iter_cells(map_id: u32, [columns, rows]: CellRanges) -> impl Iterator<Item = 
 
 #[cfg(test)]
 mod tests {
-    use qlease_core::pose::MapTag;
     use rand::{RngExt, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 

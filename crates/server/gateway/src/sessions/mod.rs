@@ -16,6 +16,7 @@ mod links;
 mod mailbox;
 mod notices;
 mod outages;
+mod positions;
 mod recovery;
 mod replay;
 mod routes;

@@ -46,6 +46,7 @@ impl SessionTable {
             };
             session.mailbox.push_notice(now, robot, *version);
             session.queue_deadline(context.queue);
+            session.removed_path = session.path.or(session.removed_path);
             self.paths.replace_path(&mut session.path, None);
             let links = session.mailbox.links.iter_links();
             let holder_slots =

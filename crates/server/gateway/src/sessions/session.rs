@@ -14,6 +14,7 @@ use super::alignment::SendTimeFilter;
 use super::clones::CloneDetector;
 use super::introductions::Path;
 use super::mailbox::{Mailbox, PendingReply};
+use super::positions::UnmatchedDetections;
 use super::replay::{ForwardedSetFilter, ReplayFilter};
 use super::routes::{ADDRESS_LIFETIME, ROUTE_COUNT_MAX, RouteShare, RouteTable};
 use crate::catalog::{Catalog, Site};
@@ -104,6 +105,9 @@ pub(super) struct Session {
     /// Until when the robot's outages do not count again.
     pub(super) next_outage_time: MonotonicTime,
     pub(super) path: Option<Path>,
+    /// The path with which the robot last lost its grant. Only operators see it.
+    pub(super) removed_path: Option<Path>,
+    pub(super) unmatched: UnmatchedDetections,
     pub(super) send_time_filter: SendTimeFilter,
 }
 
@@ -140,6 +144,8 @@ impl Session {
             last_sync_time: MonotonicTime::ZERO,
             next_outage_time: MonotonicTime::ZERO,
             path: None,
+            removed_path: None,
+            unmatched: UnmatchedDetections::default(),
             send_time_filter: SendTimeFilter::default(),
         }
     }

@@ -272,6 +272,9 @@ fn apply_item(
             return session.mailbox.look_up_peer(now, index);
         }
         SyncItem::LookUp(_) => return,
+        SyncItem::Unmatched(position_mm) => {
+            return session.unmatched.record_position(now, position_mm);
+        }
         SyncItem::Exchange { peer, .. } if peer == session.robot => return,
         SyncItem::Exchange {
             peer,
@@ -315,6 +318,7 @@ fn compute_cost(sync: &Sync) -> Duration {
             ITEM_COST + EXCHANGE_COST + GRANT_COST * u32::from(*needs_grant)
         }
         SyncItem::LookUp(_) => ITEM_COST + GRANT_COST,
+        SyncItem::Unmatched(_) => ITEM_COST,
     });
     let set_cost = sync
         .proofs

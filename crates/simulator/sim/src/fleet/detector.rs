@@ -75,7 +75,7 @@ impl Detector {
         let fleet = context.fleet.clone();
         let world = &fleet.world;
         self.end_scan(context, profile, now);
-        if !world.get_trajectories(profile.site).period.contains(&now) {
+        if !world.get_trajectories(profile.site).covers_time(now) {
             return;
         }
         self.import_pair_keys(context, profile, core, now);

@@ -9,7 +9,9 @@ use qlease_detection::{
 
 use crate::scenario::{Attack, Motion, Noise};
 use crate::time::RunTime;
-use crate::world::{RandomStream, RobotIndex, Trajectories, World, compute_segment_distance};
+use crate::world::{
+    RandomStream, RobotIndex, SIMULATED_MAP_ID, Trajectories, World, compute_segment_distance,
+};
 
 const SENSOR_RANGE_M: f64 = 8.0;
 const MISS_PROBABILITY: f64 = 0.01;
@@ -119,7 +121,7 @@ impl Sensors {
                 settings.velocity_sigma_m_s,
             );
         let pose = OwnPose {
-            map: "floor".into(),
+            map: SIMULATED_MAP_ID.into(),
             x,
             y,
             yaw: self.yaw + scale_error(Vector(self.yaw_error, 0.0), settings.yaw_sigma_rad).0,

@@ -27,6 +27,8 @@ pub struct Motion {
     pub stop_interval_s: f64,
     /// The share of vehicles whose poses a proxy sends. Only 0 is simulated.
     pub proxied_percent: f64,
+    /// Whether robots drive their routes back and forth without end, instead of for the run's duration.
+    pub is_endless: bool,
 }
 
 impl Default for Motion {
@@ -42,6 +44,7 @@ impl Default for Motion {
             separation_m: None,
             stop_interval_s: 60.0,
             proxied_percent: 0.0,
+            is_endless: false,
         }
     }
 }

@@ -22,6 +22,7 @@ pub(crate) use clock::RobotClock;
 use contacts::ContactModel;
 pub(crate) use contacts::{Meeting, MeetingSchedule};
 pub use eligibility::Eligibility;
+pub use motion::{SIMULATED_MAP_ID, compute_floor_size_m};
 pub(crate) use motion::{Trajectories, compute_segment_distance};
 pub(crate) use plan::PlannedDecision;
 pub(crate) use random::RandomStream;

@@ -3,10 +3,12 @@
 mod floor;
 mod traffic;
 
+use std::f64::consts::FRAC_PI_2;
 use std::ops::Range;
 
 use qlease_detection::Vector;
 
+pub use self::floor::compute_floor_size_m;
 pub(crate) use self::floor::{Floor, compute_segment_distance};
 use self::traffic::Traffic;
 use super::RobotIndex;
@@ -20,12 +22,17 @@ const KNOT_INTERVAL_S: f64 = 0.05;
 const SORT_INTERVAL: usize = 10;
 /// How far a robot can be from its position at the last sort.
 const SORT_ERROR_M: f64 = 3.0;
+/// How long endless motion takes to stop at an end of its routes.
+const REVERSAL_DURATION_S: f64 = 4.0;
+/// The map ID in every simulated pose.
+pub const SIMULATED_MAP_ID: &str = "floor-1";
 
 /// Quadratic splines, so that position, velocity and the bound on acceleration agree exactly.
 #[derive(Debug)]
 pub(crate) struct Trajectories {
     pub(crate) floor: Floor,
-    pub(crate) period: Range<RunTime>,
+    period: Range<RunTime>,
+    is_endless: bool,
     robots: Range<RobotIndex>,
     /// By time, and then by robot.
     control_points: Vec<Vec<[f32; 2]>>,
@@ -60,15 +67,21 @@ impl Trajectories {
         Self {
             floor,
             period,
+            is_endless: motion.is_endless,
             robots,
             control_points,
             sorted_robots,
         }
     }
 
-    /// Returns the position and the velocity of `robot` at `time`, which is clamped to [`Self::period`].
+    /// Returns whether robots move at `time`. Other times are clamped.
+    pub(crate) fn covers_time(&self, time: RunTime) -> bool {
+        self.period.start <= time && (self.is_endless || time < self.period.end)
+    }
+
+    /// Returns the position and the velocity of `robot` at `time`.
     pub(crate) fn locate_robot(&self, robot: RobotIndex, time: RunTime) -> (Vector, Vector) {
-        let (knot, fraction) = self.find_knot(time);
+        let (knot, fraction, rate) = self.find_knot(time);
         let [first, second, third] = [0, 1, 2].map(|offset| {
             Vector::from(
                 self.control_points[knot + offset][(robot - self.robots.start) as usize]
@@ -78,7 +91,7 @@ impl Trajectories {
         let (slope, curvature) = (second - first, third - second * 2.0 + first);
         (
             (first + second) * 0.5 + slope * fraction + curvature * (fraction * fraction / 2.0),
-            (slope + curvature * fraction) * (1.0 / KNOT_INTERVAL_S),
+            (slope + curvature * fraction) * (rate / KNOT_INTERVAL_S),
         )
     }
 
@@ -89,7 +102,7 @@ impl Trajectories {
         radius_m: f64,
         time: RunTime,
     ) -> impl Iterator<Item = (RobotIndex, Vector)> {
-        let (knot, _) = self.find_knot(time);
+        let (knot, ..) = self.find_knot(time);
         let (entries, reach_m) = (
             &self.sorted_robots[knot / SORT_INTERVAL],
             radius_m + SORT_ERROR_M,
@@ -110,20 +123,68 @@ impl Trajectories {
             })
     }
 
-    fn find_knot(&self, time: RunTime) -> (usize, f64) {
-        let knots = time
-            .min(self.period.end)
-            .duration_since(self.period.start)
-            .as_secs_f64()
-            / KNOT_INTERVAL_S;
-        (knots as usize, knots.fract())
+    /// Returns the control point before `time`, the fraction of its interval, and the playback rate.
+    fn find_knot(&self, time: RunTime) -> (usize, f64, f64) {
+        let [elapsed_s, duration_s] =
+            [time, self.period.end].map(|end| end.duration_since(self.period.start).as_secs_f64());
+        let (offset_s, rate) = match self.is_endless {
+            true => reflect_time(elapsed_s, duration_s),
+            false => (elapsed_s.min(duration_s), 1.0),
+        };
+        let knots = offset_s / KNOT_INTERVAL_S;
+        (knots as usize, knots.fract(), rate)
     }
+}
+
+/// Maps `elapsed_s` to a time from 0 to `duration_s` that runs forwards and backwards in turn, and returns
+/// it with its derivative. That follows a sine at each end, so that no velocity jumps.
+fn reflect_time(elapsed_s: f64, duration_s: f64) -> (f64, f64) {
+    let ramp_s = REVERSAL_DURATION_S.min(duration_s / 2.0);
+    let phase_s = elapsed_s % (2.0 * duration_s);
+    let (linear_s, direction) = match phase_s < duration_s {
+        true => (phase_s, 1.0),
+        false => (2.0 * duration_s - phase_s, -1.0),
+    };
+    let distance_s = linear_s.min(duration_s - linear_s);
+    let (sine, cosine) = (FRAC_PI_2 * distance_s / ramp_s).min(FRAC_PI_2).sin_cos();
+    let warped_s = distance_s.max(ramp_s) - cosine * ramp_s / FRAC_PI_2;
+    let is_first_half = linear_s < duration_s / 2.0;
+    let offset_s = if is_first_half {
+        warped_s
+    } else {
+        duration_s - warped_s
+    };
+    (offset_s, direction * sine)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::world::parse_world;
+
+    #[test]
+    fn endless_motion_is_continuous_and_its_velocity_is_its_derivative() {
+        let world = parse_world(
+            "duration_s = 20\nsites = [{ name = 'a', robot_count = 20 }]\nmotion.is_endless = true",
+        );
+        let (trajectories, mut late_distance_m) = (world.get_trajectories(0), 0.0);
+        for time_ms in (0..400_000).step_by(10) {
+            assert!(trajectories.covers_time(RunTime(time_ms * 1000)));
+            let [(position, velocity), (next_position, next_velocity)] = [0, 10]
+                .map(|step_ms| trajectories.locate_robot(3, RunTime((time_ms + step_ms) * 1000)));
+            let step = next_position - position;
+            assert!(
+                (step - velocity * 0.01).compute_length() < 0.001,
+                "{time_ms} ms"
+            );
+            assert!(
+                (next_velocity - velocity).compute_length() < 0.025,
+                "{time_ms} ms"
+            );
+            late_distance_m += step.compute_length() * f64::from(time_ms > 300_000);
+        }
+        assert!(late_distance_m > 30.0, "{late_distance_m} m");
+    }
 
     #[test]
     fn robots_keep_moving_within_their_declared_acceleration_and_never_overlap() {

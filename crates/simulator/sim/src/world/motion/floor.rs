@@ -74,6 +74,12 @@ impl Floor {
     }
 }
 
+/// Returns the extent in x and y of the floor for `robot_count` robots. It starts within 1 m below 0.
+pub fn compute_floor_size_m(layout: Layout, robot_count: usize) -> [f64; 2] {
+    let floor = Floor::new(layout, robot_count);
+    floor.size.map(|count| f64::from(count) * floor.cell_size_m)
+}
+
 /// Returns the distance from `point` to the segment from the origin to `end`.
 pub(crate) fn compute_segment_distance(point: Vector, end: Vector) -> f64 {
     let fraction = (point.0 * end.0 + point.1 * end.1) / end.compute_squared_length().max(1e-9);
