@@ -35,8 +35,11 @@ fn failed_replica_rejoins_after_each_remedy() {
     wait_for_state(&incident, "unreachable");
     restart_replicas(&incident);
 
-    incident.section.cover_passage("| A clock error |", 2);
+    incident.section.cover_passage("| A clock error |", 3);
     repair_clock(&incident);
+    // testing/system/test_clock_steps.py shows that this lets robots start after a step of all clocks.
+    incident.run_command("qlease cluster rotate-keys", 0);
+    incident.wait_for_all_replicas();
 
     incident
         .section
