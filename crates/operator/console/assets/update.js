@@ -38,7 +38,8 @@ function updateNodes(parent, previousNodes, nodes) {
   if (previousNodes?.length !== nodes.length) return parent.replaceChildren(...nodes);
   nodes.forEach((node, index) => {
     const [previous, current] = [previousNodes[index], parent.childNodes[index]];
-    if (previous.isEqualNode(node)) return;
+    // A control can already show the new state. Replacing it could lose a click that has begun.
+    if (previous.isEqualNode(node) || current?.isEqualNode(node)) return;
     // A button acts on the data that is shown around it, so both are replaced together.
     const canUpdateInPlace =
       current instanceof Element &&

@@ -137,7 +137,8 @@ test("a preview lists every robot", async () => {
   await openRoute("change?site=north");
   await clickButton("Preview");
   await clickButton("Next page");
-  await clickButton("Next page");
+  // Refreshes happen while the button is held down.
+  await page.getByRole("button", { name: "Next page" }).click({ delay: 1000 });
   await waitForText("101 to 120 of 120");
   await page.getByRole("row", { name: /north-0119.*zone-/ }).waitFor();
 });
