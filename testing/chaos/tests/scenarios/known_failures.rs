@@ -56,7 +56,7 @@ fn fleet_recovers_from_a_3_s_and_a_60_s_stall_with_bounded_memory() {
 
 #[test]
 #[ignore = "takes 20 s"]
-fn renewals_write_nothing_and_outlast_full_disks() {
+fn renewals_continue_on_full_disks() {
     let overrides = r#"
         duration_s = 8
         decisions.rate_per_minute = 0
@@ -66,8 +66,10 @@ fn renewals_write_nothing_and_outlast_full_disks() {
         report.get_number("faults/0/evidence/stopped_processes"),
         0.0
     );
-    // Each replica tries to store its attested time once a second (R7). Any other refused write stops it.
-    assert!((7.0..=7.0 * 10.0).contains(&report.get_number("faults/0/evidence/refused_writes")));
+    // Each replica tries to store its attested time at most once a second (R7), during the run and the
+    // 3 s of its drain. Any other refused write stops it.
+    report.assert_at_least("faults/0/evidence/refused_writes", 7.0);
+    report.assert_at_most("faults/0/evidence/refused_writes", 7.0 * (1.0 + 8.0 + 3.0));
     assert!(report.get_number("renewal_count") >= 3.0 * report.get_number("robot_count"));
 }
 

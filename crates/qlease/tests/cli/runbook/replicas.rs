@@ -37,9 +37,6 @@ fn failed_replica_rejoins_after_each_remedy() {
 
     incident.section.cover_passage("| A clock error |", 3);
     repair_clock(&incident);
-    // testing/system/test_clock_steps.py shows that this lets robots start after a step of all clocks.
-    incident.run_command("qlease cluster rotate-keys", 0);
-    incident.wait_for_all_replicas();
 
     incident
         .section
@@ -102,6 +99,10 @@ fn failed_replica_rejoins_after_each_remedy() {
 
     incident.section.cover_passage("| A full disk |", 2);
     repair_full_disk(&incident);
+
+    // The end of the remedy for a clock error. testing/system/test_clock_steps.py shows its effect.
+    incident.run_command("qlease cluster rotate-keys", 0);
+    incident.wait_for_all_replicas();
 
     incident
         .section
