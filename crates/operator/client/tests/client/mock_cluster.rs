@@ -232,7 +232,10 @@ impl ClusterState {
             }
             (_, Request::GetReceipt(digest)) => self.create_receipt(index, digest),
             (_, Request::Query(query)) => self.answer_query(behaviour, caller, &query),
-            (_, Request::GetStatus) => Response::Status(ReplicaStatus::default()),
+            (_, Request::GetStatus) => Response::Status(ReplicaStatus {
+                wall_time: qlease_clock::read_wall_time(),
+                ..ReplicaStatus::default()
+            }),
             (_, Request::GetStatePage { .. }) => self.create_state_page(index),
             (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
