@@ -33,6 +33,9 @@ class Deployment(Cluster):
             # With offload, the rate limit would charge one frame's overhead for a whole reply.
             udp = {"segmentation_offload": False}
             update_config(gateway.config_file, listen_address=format_address(address), udp=udp)
+            # The gateways forward syncs to each other, as those of the simulator do.
+            others = [format_address(other) for other in GATEWAY_ADDRESSES if other != address]
+            update_config(gateway.config_file, forwarding_addresses=others)
             gateway.start_process()
 
     def enrol_fleet(self, addresses: dict[str, tuple[Address, list[Address]]]) -> None:
