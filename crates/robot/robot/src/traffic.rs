@@ -141,27 +141,7 @@ impl TrafficControl {
     /// Records that another gateway delivered what `gateway` had not, which a lost frame can explain.
     pub(crate) fn record_miss(&mut self, gateway: usize) {
         self.estimates[gateway].miss_count += 1.0;
-        // A much slower gateway starts with a fault.
-        let round_trip_max =
-            self.get_round_trip(gateway).max(IDLE_ROUND_TRIP_MAX) * ROUND_TRIP_RATIO_MAX;
-        let get_miss_count = |index: usize| {
-            let estimate = self.estimates[index];
-            estimate.miss_count + 2.0 * f32::from(estimate.round_trip > Some(round_trip_max))
-        };
-        let limit = get_miss_count(gateway) - MISS_COUNT_EXCESS_MAX;
-        // Without a session any gateway can serve a lease.
-        let is_candidate =
-            |index: &usize| self.open_gateways.contains(index) || self.open_gateways.is_empty();
-        let count = self.estimates.len();
-        let best = (gateway + 1..count)
-            .chain(0..gateway)
-            .filter(is_candidate)
-            .min_by(|&left, &right| get_miss_count(left).total_cmp(&get_miss_count(right)));
-        if gateway == self.get_primary()
-            && let Some(best) = best.filter(|&best| get_miss_count(best) < limit)
-        {
-            self.preferred_gateway = best;
-        }
+        self.review_primary();
     }
 
     /// Prefers the next gateway that has a session and is not suspected. It counts no miss.
@@ -206,6 +186,10 @@ impl TrafficControl {
         if gateway == self.get_primary() {
             let has_queue = f32::from(self.has_queue(gateway));
             self.queue_share += QUEUE_SHARE_GAIN * (has_queue - self.queue_share);
+            // After a miss, the other gateway's round trip is recent enough to compare.
+            if self.estimates[gateway].miss_count >= LOSSY_MISS_COUNT {
+                self.review_primary();
+            }
         }
     }
 
@@ -303,6 +287,34 @@ impl TrafficControl {
     pub(crate) fn record_exchange(&mut self, now: MonotonicTime, gateway: usize) {
         let spacing = self.compute_sync_spacing(gateway);
         self.exchanges.charge_cost(now, spacing);
+    }
+
+    /// Changes to the gateway with the fewest misses, if the primary has clearly more.
+    fn review_primary(&mut self) {
+        let (primary, count) = (self.get_primary(), self.estimates.len());
+        let round_trips = self
+            .iter_references(primary)
+            .filter_map(|index| self.estimates[index].round_trip);
+        let round_trip_max = round_trips
+            .min()
+            .map(|fastest| fastest.max(IDLE_ROUND_TRIP_MAX) * ROUND_TRIP_RATIO_MAX);
+        // A much slower gateway has a fault.
+        let get_miss_count = |index: usize| {
+            let estimate = self.estimates[index];
+            estimate.miss_count + 2.0 * f32::from(estimate.round_trip > round_trip_max)
+        };
+        // Without a session any gateway can serve a lease.
+        let is_candidate =
+            |index: &usize| self.open_gateways.contains(index) || self.open_gateways.is_empty();
+        let best = (primary + 1..count)
+            .chain(0..primary)
+            .filter(is_candidate)
+            .min_by(|&left, &right| get_miss_count(left).total_cmp(&get_miss_count(right)));
+        if let Some(best) = best
+            .filter(|&best| get_miss_count(best) + MISS_COUNT_EXCESS_MAX < get_miss_count(primary))
+        {
+            self.preferred_gateway = best;
+        }
     }
 
     pub(crate) fn has_queue(&self, gateway: usize) -> bool {

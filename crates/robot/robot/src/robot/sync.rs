@@ -18,7 +18,7 @@ use super::Robot;
 use crate::error::{DatagramError, ObjectError};
 use crate::event::TrafficClass;
 use crate::peer::{OutboundProofs, ProofScope};
-use crate::policy::OUTAGE_REPORT_MIN;
+use crate::policy::{FULL_RETRY_INTERVAL, OUTAGE_REPORT_MIN};
 
 /// Covers the rounding of timestamps.
 const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
@@ -28,6 +28,10 @@ const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
 pub(super) struct SyncState {
     /// The time of the latest scheduled sync that has been sent.
     sent_sync_at: Option<MonotonicTime>,
+    /// The lease request IDs of its latest transmissions, newest first.
+    request_ids: [u32; 4],
+    /// Until then, its retries are polls.
+    next_retry_time: MonotonicTime,
     /// The gateway that the robot last asked for its inbox, and its primary at that time.
     inbox_gateways: Option<[usize; 2]>,
     /// The earliest time at which another change of the primary causes a sync.
@@ -47,8 +51,8 @@ impl Robot {
             self.renewal.handle_timeout(now, &mut self.outbox);
         }
         for (gateway, request) in core::mem::take(&mut self.renewal.lease_requests) {
+            let kind = self.select_kind(now, request.request_id);
             let lease = self.convert_request(request);
-            let kind = self.select_kind(now);
             self.send_sync(now, gateway, kind, lease);
         }
         // Without quorum time the robot asks for no lease, but operators still need its status.
@@ -69,12 +73,7 @@ impl Robot {
             && now >= self.sync.next_failover_time
         {
             self.sync.next_failover_time = now + SYNC_PERIOD_MAX;
-            self.send_sync(
-                now,
-                primary,
-                (SyncKind::Retry { delay_ms: 0 }, ProofScope::All),
-                None,
-            );
+            self.send_sync(now, primary, SyncKind::Retry { delay_ms: 0 }, None);
         }
         while self.peers.poll_timeout() <= now
             && let (peers, mut context) = self.borrow_peers(now)
@@ -183,17 +182,23 @@ impl Robot {
         let Some(message) = lease_reply else {
             return Ok(());
         };
-        if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
-            // An echo from before that sync is false, and would make the robot wait for its peers.
-            if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
-                self.renewal.channel.traffic.record_fault(gateway);
+        match self.renewal.acknowledge_sync(gateway, &message) {
+            None => {}
+            Some(sent_at) if self.sync.request_ids.contains(&message.get_request_id()) => {
+                self.reporter.handle_acknowledgement(now);
+                let traffic = &mut self.renewal.channel.traffic;
+                // An echo from before that sync is false, and would make the robot wait for its peers.
+                if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
+                    traffic.record_fault(gateway);
+                }
+                if gateway == traffic.get_primary() {
+                    traffic.has_outages =
+                        Duration::from_millis(schedule.outage_ms.into()) >= OUTAGE_REPORT_MIN;
+                    self.renewal.shift_syncs(now, schedule.shift_ms);
+                }
             }
-            self.reporter.handle_acknowledgement(now);
-            if gateway == self.renewal.channel.traffic.get_primary() {
-                let outage = Duration::from_millis(schedule.outage_ms.into());
-                self.renewal.channel.traffic.has_outages = outage >= OUTAGE_REPORT_MIN;
-                self.renewal.shift_syncs(now, schedule.shift_ms);
-            }
+            // The reply to a poll shows that the sync was lost, and that the gateway is in reach.
+            Some(sent_at) => self.send_sync(now, gateway, create_retry(now, sent_at), None),
         }
         self.handle_object_reply(clocks, message)
     }
@@ -236,28 +241,37 @@ impl Robot {
         })
     }
 
-    /// Selects the pending scheduled sync for a lease request, or a poll if that has been answered.
-    fn select_kind(&mut self, now: MonotonicTime) -> (SyncKind, ProofScope) {
-        match self.renewal.pending_sync_at {
-            None => (SyncKind::Poll, ProofScope::Urgent),
-            Some(time) if self.sync.sent_sync_at.replace(time) != Some(time) => {
-                (SyncKind::Scheduled, ProofScope::All)
-            }
-            Some(time) => {
-                let delay_ms = now.saturating_duration_since(time).as_millis();
-                let delay_ms = delay_ms.try_into().unwrap_or(u16::MAX);
-                (SyncKind::Retry { delay_ms }, ProofScope::All)
-            }
-        }
+    /// Selects the kind of the sync for a lease request. A retry repeats the proofs and grants in both
+    /// directions, and most needless ones follow each other in a queue. So some retries are only polls.
+    fn select_kind(&mut self, now: MonotonicTime, request_id: u32) -> SyncKind {
+        let Some(time) = self.renewal.pending_sync_at else {
+            return SyncKind::Poll;
+        };
+        let kind = if self.sync.sent_sync_at.replace(time) != Some(time) {
+            self.sync.next_retry_time = now;
+            SyncKind::Scheduled
+        } else if now >= self.sync.next_retry_time {
+            self.sync.next_retry_time = now + FULL_RETRY_INTERVAL;
+            create_retry(now, time)
+        } else {
+            return SyncKind::Poll;
+        };
+        self.sync.request_ids.rotate_right(1);
+        self.sync.request_ids[0] = request_id;
+        kind
     }
 
     fn send_sync(
         &mut self,
         now: MonotonicTime,
         gateway: usize,
-        (kind, scope): (SyncKind, ProofScope),
+        kind: SyncKind,
         lease: Option<LeaseRequest>,
     ) {
+        let scope = match kind {
+            SyncKind::Scheduled | SyncKind::Retry { .. } => ProofScope::All,
+            SyncKind::Extra | SyncKind::Poll => ProofScope::Urgent,
+        };
         // Without a certificate the robot could verify no grant of its inbox.
         let kind = self.view.get_version().map_or(SyncKind::Poll, |_| kind);
         let mut sync = self.create_sync(now, gateway, kind);
@@ -379,6 +393,13 @@ impl Robot {
         if let Some(link) = channel.links.get_mut(gateway) {
             link.send_in_session(&mut self.outbox, &SessionRequest::Sync(sync), class);
         }
+    }
+}
+
+fn create_retry(now: MonotonicTime, scheduled_at: MonotonicTime) -> SyncKind {
+    let delay_ms = now.saturating_duration_since(scheduled_at).as_millis();
+    SyncKind::Retry {
+        delay_ms: delay_ms.try_into().unwrap_or(u16::MAX),
     }
 }
 
