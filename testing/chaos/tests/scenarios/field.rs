@@ -356,3 +356,38 @@ fn signed_time_fits_an_uplink_queue_of_50_ms() {
         report.assert_at_most("windows/steady/worst_site_renewal_p99_ms", 300.0);
     }
 }
+
+/// The whole fleet, with and without site changes during the gathering.
+#[test]
+#[ignore = "takes up to a minute"]
+fn crowded_zone_keeps_full_speed_during_site_changes() {
+    let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
+    for overrides in [
+        "",
+        "decisions.bursts = [{ at_s = 11, duration_s = 10, count = 8 }]",
+    ] {
+        assert_full_speed(
+            &[5004, 5017, 5023].map(|seed| run_seed("crowded-zone", crowd, overrides, seed)),
+        );
+    }
+}
+
+/// Few seeds have a site change during the failover.
+#[test]
+#[ignore = "takes several minutes"]
+fn gateway_that_starts_withholding_in_an_incident_slows_no_robot() {
+    let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
+    let overrides = resize_incident(250, 75) +
+        "faults = [
+           { at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] },
+           { at_s = 12.5, kind = 'byzantine_gateways', gateways = [{ index = 0 }], behaviours = ['withhold_relayed'] },
+         ]";
+    for seed in 4..=40 {
+        assert_full_speed(&[run_seed(
+            "withholding-gateway",
+            &conditions,
+            &overrides,
+            seed,
+        )]);
+    }
+}

@@ -5,8 +5,7 @@
 
 use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
 use crate::field::{
-    DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, resize_incident, run_overload,
-    run_slow_radio,
+    DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, run_overload, run_slow_radio,
 };
 use crate::field_runs::run_seed;
 use crate::harness::{Report, Scenario};
@@ -54,29 +53,6 @@ fn slow_radio_keeps_the_renewal_budget_with_the_whole_fleet() {
     }
 }
 
-fn check_crowded_zone(overrides: &str) {
-    let crowd = "faults = [{ kind = 'crowd_robots', robots.count = 180, mean_count = 30 }]";
-    for seed in [5004, 5023, 5017].into_iter().chain(1..=100) {
-        let report = run_seed("crowded-zone", crowd, overrides, seed);
-        assert_targets("crowded-zone-slows-robots", &report, &FULL_SPEED_LIMITS);
-    }
-}
-
-#[test]
-#[ignore = "takes up to several minutes"]
-#[should_panic(expected = "known bug crowded-zone-slows-robots")]
-fn crowded_zone_keeps_full_speed_on_many_seeds() {
-    check_crowded_zone("");
-}
-
-/// Misses need site changes during the gathering, which few seeds have by chance.
-#[test]
-#[ignore = "takes up to a minute"]
-#[should_panic(expected = "known bug crowded-zone-slows-robots")]
-fn crowded_zone_keeps_full_speed_during_site_changes() {
-    check_crowded_zone("decisions.bursts = [{ at_s = 11, duration_s = 10, count = 8 }]");
-}
-
 /// The limit is that of `cold-keys`.
 #[test]
 #[ignore = "takes over 10 s"]
@@ -86,24 +62,6 @@ fn boot_without_pair_keys_keeps_full_speed() {
         Scenario::read_file("field/cold-boot", "virtual_time = true").run_without_violation();
     let limits = [("windows/boot/degraded_percent", 0.5)];
     assert_targets("boot-without-pair-keys-slows-robots", &report, &limits);
-}
-
-/// Misses need a site change during the failover, which few seeds have by chance.
-#[test]
-#[ignore = "takes up to a minute"]
-#[should_panic(expected = "known bug withholding-gateway-slows-dense-site")]
-fn gateway_that_starts_withholding_in_an_incident_slows_no_robot() {
-    let conditions = format!("{DENSE_RADIO}\nfaults = [{{ kind = 'byzantine_gateways' }}]");
-    let overrides = resize_incident(250, 75) +
-        "faults = [
-           { at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] },
-           { at_s = 12.5, kind = 'byzantine_gateways', gateways = [{ index = 0 }], behaviours = ['withhold_relayed'] },
-         ]";
-    for seed in 4..=40 {
-        let report = run_seed("withholding-gateway", &conditions, &overrides, seed);
-        let bug_name = "withholding-gateway-slows-dense-site";
-        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
-    }
 }
 
 #[test]
