@@ -41,6 +41,8 @@ pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
 pub(crate) const MISS_DECAY_PER_PERIOD: f32 = 15.0 / 16.0;
 /// The robot leaves a gateway whose miss count exceeds another's by this. One miss is a lost frame.
 pub(crate) const MISS_COUNT_EXCESS_MAX: f32 = 1.4;
+/// What remains of a miss after about ten answers.
+pub(crate) const RECENT_MISS_COUNT: f32 = 0.25;
 /// A first retry avoids a gateway with this many more misses than the primary.
 pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
 
@@ -106,7 +108,7 @@ pub(crate) const REPLY_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
     backoff_threshold: 6,
 };
 /// With this many recent misses of all gateways, the radio is lossy.
-pub(crate) const LOSSY_MISS_COUNT: f32 = 0.25;
+pub(crate) const LOSSY_MISS_COUNT: f32 = 0.5;
 /// Its retries do not wait for each other's replies, because a burst of loss lasts for some frames.
 pub(crate) const LOSSY_RETRY_INTERVAL: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 1,

@@ -354,6 +354,7 @@ impl Robot {
             now,
             time_bounds: self.renewal.clock.compute_bounds(now),
             has_grant: self.view.get_version().is_some() && !is_revoked,
+            is_in_stall: self.renewal.get_failure_reason() == ConservativeReason::NoQuorum,
             view: &mut self.view,
             outbox: &mut self.outbox,
             traffic: &mut self.renewal.channel.traffic,

@@ -16,9 +16,9 @@ use crate::policy::{
     CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX,
     LOSSY_MISS_COUNT, LOSSY_RETRY_INTERVAL, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER,
     MISS_DECAY_PER_PERIOD, OUTAGE_DURATION, OUTAGE_REPLY_TIMEOUT_MAX, OUTAGE_REQUEST_COUNT,
-    QUEUE_SHARE_GAIN, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING,
-    SESSION_CHECK_TIMEOUT, SILENCE_DURATION, SILENCE_REQUEST_COUNT, SUSPECTED_MISS_COUNT,
-    SYNC_SPACING,
+    QUEUE_SHARE_GAIN, RECENT_MISS_COUNT, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    ROUND_TRIP_SMOOTHING, SESSION_CHECK_TIMEOUT, SILENCE_DURATION, SILENCE_REQUEST_COUNT,
+    SUSPECTED_MISS_COUNT, SYNC_SPACING,
 };
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
@@ -42,6 +42,8 @@ pub(crate) struct TrafficControl {
     preferred_gateway: usize,
     /// The open gateway with the lowest address.
     pub(crate) common_gateway: Option<usize>,
+    /// The misses of all gateways. It decays only with each sync period.
+    recent_miss_count: f32,
     exchanges: TokenBucket,
     /// The share of the primary gateway's recent round trips that had a queue.
     queue_share: f32,
@@ -59,6 +61,7 @@ impl TrafficControl {
             open_gateways: GatewayIndexes::new(),
             preferred_gateway,
             common_gateway: None,
+            recent_miss_count: 0.0,
             exchanges: TokenBucket::default(),
             queue_share: 0.0,
             has_outages: false,
@@ -141,6 +144,7 @@ impl TrafficControl {
     /// Records that another gateway delivered what `gateway` had not, which a lost frame can explain.
     pub(crate) fn record_miss(&mut self, gateway: usize) {
         self.estimates[gateway].miss_count += 1.0;
+        self.recent_miss_count += 1.0;
         self.review_primary();
     }
 
@@ -163,6 +167,7 @@ impl TrafficControl {
 
     /// Must be called once in each sync period.
     pub(crate) fn decay_misses(&mut self) {
+        self.recent_miss_count *= MISS_DECAY_PER_PERIOD;
         for estimate in &mut self.estimates {
             estimate.miss_count *= MISS_DECAY_PER_PERIOD;
         }
@@ -187,7 +192,7 @@ impl TrafficControl {
             let has_queue = f32::from(self.has_queue(gateway));
             self.queue_share += QUEUE_SHARE_GAIN * (has_queue - self.queue_share);
             // After a miss, the other gateway's round trip is recent enough to compare.
-            if self.estimates[gateway].miss_count >= LOSSY_MISS_COUNT {
+            if self.estimates[gateway].miss_count >= RECENT_MISS_COUNT {
                 self.review_primary();
             }
         }
@@ -256,12 +261,8 @@ impl TrafficControl {
         let round_trip = self.get_round_trip(gateway);
         let base = self.get_base_round_trip(gateway);
         // Only loss justifies quick retries. They would feed a sudden queue.
-        let miss_count: f32 = self
-            .estimates
-            .iter()
-            .map(|estimate| estimate.miss_count)
-            .sum();
-        let is_lossy = miss_count >= LOSSY_MISS_COUNT && base <= 2 * IDLE_ROUND_TRIP_MAX;
+        let is_lossy =
+            self.recent_miss_count >= LOSSY_MISS_COUNT && base <= 2 * IDLE_ROUND_TRIP_MAX;
         let timeout = if is_lossy && timeout_count > 0 {
             LOSSY_RETRY_INTERVAL.compute_duration(base, timeout_count)
         } else {

@@ -223,6 +223,13 @@ impl Transfer {
             }
             Progress::Refused(reason) => {
                 source.delay_request(now, channel, STALL_POLL_DELAY_MAX);
+                // A stall ends at all gateways at once, so the polls take turns at them.
+                if source.is_in_stall() {
+                    let not_before = source.not_before;
+                    for other in self.sources.iter_mut().filter(|other| other.is_in_stall()) {
+                        other.not_before = not_before;
+                    }
+                }
                 self.leave_gateway(now, gateway);
                 return Some(Outcome::Refused(reason));
             }

@@ -277,6 +277,24 @@ fn reinstated_robot_is_not_held_by_a_gateway_that_is_never_ready() {
 }
 
 #[test]
+fn reinstated_robot_finds_the_gateway_that_denied_it_while_the_other_is_dead() {
+    for dead_index in [0, 1] {
+        for phase_ms in (0..4000).step_by(500) {
+            let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+            harness.site.change_grants(harness.now, [], [0]);
+            harness.intercept_replies(move |index, _| (index != dead_index).then_some(0));
+            harness.run_for(6000 + phase_ms);
+            harness.site.change_grants(harness.now, [0], []);
+            let conservative_ms = harness.run_for(5000).conservative_ms;
+            assert!(
+                conservative_ms < 2100,
+                "{conservative_ms} ms with dead_index {dead_index}"
+            );
+        }
+    }
+}
+
+#[test]
 fn robot_follows_three_missed_epochs() {
     let (mut harness, _) = Harness::start(CHAIN_LENGTH);
     (0..3).for_each(|_| harness.site.advance_epoch(harness.now));
