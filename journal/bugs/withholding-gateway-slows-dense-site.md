@@ -1,6 +1,6 @@
 # A withholding gateway slows robots on a dense access point (K12, T2)
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the project's own measurements.
 - **Symptom:** Four of seeds 1 to 12 exceeded 0.01% degraded time before the burst, with up to 0.063%.
 - **Cause:** In the traced runs, the failover coincided with the certificate downloads after a site change. Three mistakes added to that:
@@ -8,7 +8,7 @@
     permitted that, even on a busy access point, and nothing cancelled it. The phases then stayed bunched.
   - A request kept the timeout of the longest queue, up to 1.2 s, so robots stayed slow after the queue had drained.
   - A fifth of the robots still suspected the correct gateway because of an old miss, and ignored retransmissions through it.
-- **Fix:** Partial. The margin is kept by an additional renewal, which leaves the phase alone and which congestion cancels. A timeout
+- **First fix:** Partial. The margin is kept by an additional renewal, which leaves the phase alone and which congestion cancels. A timeout
   shrinks with the round trip. A contact's retransmission through a suspected gateway counts as one of the two misses of the way back.
   What remains is the channel's capacity. These are means of degraded time in percent, in 6 s with three revocations from 0.5 s, on seeds
   1 to 18. Those seeds also guided the design.
@@ -32,7 +32,7 @@
 - **Cost:** In a burst of revocations, an uncongested access point needs up to a fifth more airtime: 27% of the channel instead of 25% in
   `early-contacts`. One seed of `thin-uplink` needed 25% instead of 19%. On a congested one, leases have less margin for roaming gaps: in
   `jitter`, time without a lease rose from 0.017 to 0.026% over ten seeds. The format is unchanged.
-- **Test:** `margin_renewal_keeps_the_phase_and_congestion_cancels_it`, `request_timeout_shrinks_when_the_queue_has_drained` and
-  `two_peer_retransmissions_reverse_a_failover`. `gateway_that_starts_withholding_in_an_incident_slows_no_robot` in
-  `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail. `withholding_gateway_slows_no_robot_on_many_seeds` in `field.rs` has
-  the original workload and passes on seeds 4 to 40. It is too long for CI.
+- **Fix:** [The sync](../sync-exchange.md). Only half of the robots use the faulty gateway, and each gets its whole inbox from the other. On seeds 4 to 27, the
+  worst burst has 0.046% degraded time.
+- **Test:** `gateway_that_starts_withholding_in_an_incident_slows_no_robot` and `withholding_gateway_slows_no_robot_on_many_seeds` in
+  `testing/chaos/tests/scenarios/field.rs`, on seeds 4 to 40.

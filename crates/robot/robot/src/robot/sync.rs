@@ -247,10 +247,12 @@ impl Robot {
         let Some(time) = self.renewal.pending_sync_at else {
             return SyncKind::Poll;
         };
+        // After a roaming gap, the proofs have no time for another round trip.
+        let expects_gaps = !self.renewal.channel.traffic.get_outage_margin().is_zero();
         let kind = if self.sync.sent_sync_at.replace(time) != Some(time) {
             self.sync.next_retry_time = now;
             SyncKind::Scheduled
-        } else if now >= self.sync.next_retry_time {
+        } else if now >= self.sync.next_retry_time || expects_gaps {
             self.sync.next_retry_time = now + FULL_RETRY_INTERVAL;
             create_retry(now, time)
         } else {
