@@ -52,8 +52,8 @@ pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
 pub(crate) const OUTAGE_SYNC_PERIOD: Duration = Duration::from_millis(500);
 /// A gateway's report of shorter outages is ignored, because those end no lease or proof.
 pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
-/// The outages that a robot prepares for after such a report: the longest roaming gap and a retry.
-pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1150);
+/// The outages that a robot prepares for after such a report: a gap of 1 s, and a burst of loss after it.
+pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1300);
 /// After the first retry of a sync, only one in this time has its proofs.
 pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// The longest delay of one sync that a gateway can ask for.
@@ -117,7 +117,7 @@ pub(crate) const LOSSY_RETRY_INTERVAL: AdaptiveTimer = AdaptiveTimer {
     backoff_threshold: 13,
 };
 /// The longest time between retries on a site with long outages, unless the radio is congested.
-pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(60);
+pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(35);
 /// The longest pause between the datagrams of one reply. A queue delays them all alike.
 pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a request for missing fragments is repeated without a reply.
