@@ -41,7 +41,8 @@ so each has every inbox, and a robot picks its gateway alone. The lease's downlo
 | Who knows of roaming gaps? | Nobody | `early-contacts` had 0.06 to 0.2% degraded time, against a limit of 0.01. A robot alone sees a long gap only every 40 s. |
 | | Gateways count syncs whose first arrival is late | Up to 0.08%: too few samples to keep the advice on. It did not help a congested radio either. |
 | | **Gateways count late retries** | At most 0.01%, for two syncs a second on such sites. Polls among their retries gave 0.024% on seed 1. |
-| | **Also full retries every 35 ms, and 1.3 s of margin instead of 60 ms and 1.15 s** | At most 0.006% on eleven of seeds 1 to 12, and 0.0103% on seed 8 |
+| | Also full retries every 35 ms, and 1.3 s of margin instead of 60 ms and 1.15 s | Over the limit on four of seeds 1 to 12 (at most 0.023%). A period of 400 ms or more margin alone was no better. |
+| | **Also 1.5 s of margin, which a queue in half of the round trips cancels instead of a quarter** | At most 0.001% on eleven of seeds 1 to 12, and 0.0146% on seed 8. The short queues of a busy radio had cancelled the margin. |
 | Where does a request's first retransmission go? | To the same gateway, if the other has had more misses | `withholding-gateway` had 0.15 to 0.3% degraded time, because one old miss kept robots at the faulty one. |
 | | **Always to the next, and a change of gateway fetches the inbox at once** | At most 0.01% |
 | What does a slow gateway cost? | It is left after two misses | On a dense access point, the renewal p99 was 406 to 432 ms on seeds 7 and 8, where 0.4.0 has 190. |

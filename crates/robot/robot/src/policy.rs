@@ -32,8 +32,8 @@ pub(crate) const ROUND_TRIP_SMOOTHING: u32 = 4;
 pub(crate) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The radio is congested if more than this share of recent round trips had a queue. One shows little:
 /// a busy access point has moments without a queue, and an idle one has jitter.
-pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.25;
-/// The weight of a round trip in that share. Five in a row reach the limit.
+pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.5;
+/// The weight of a round trip in that share. Eleven in a row reach the limit.
 pub(crate) const QUEUE_SHARE_GAIN: f32 = 1.0 / 16.0;
 /// What remains of a gateway's miss count after it has answered in time.
 pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
@@ -53,7 +53,7 @@ pub(crate) const OUTAGE_SYNC_PERIOD: Duration = Duration::from_millis(500);
 /// A gateway's report of shorter outages is ignored, because those end no lease or proof.
 pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
 /// The outages that a robot prepares for after such a report: a gap of 1 s, and a burst of loss after it.
-pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1300);
+pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1500);
 /// After the first retry of a sync, only one in this time has its proofs.
 pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// The longest delay of one sync that a gateway can ask for.
