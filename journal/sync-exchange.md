@@ -32,7 +32,7 @@ so each has every inbox, and a robot picks its gateway alone. The lease's downlo
 | Question | Tried | Result |
 |---|---|---|
 | Is a retry the same sync? | Always | Behind a queue, each needless retry fetched the inbox and its grants again. `slow-radio` had 0.6% degraded time on seeds 4, 7 and 8, where 0.4.0 has 0.02 to 0.05. |
-| | **The first retry, then one in 300 ms; the others are polls** | 0.01 to 0.06% |
+| | **The first retry, then one in 300 ms; the others are polls** | 0.01 to 0.06%. The interval is now 250 ms: with 300, one of ten seeds of `lossy-jitter` had a renewal p99 of 313 ms. |
 | When does a silent robot stop retrying? | After 400 ms | `lossy-jitter` had a renewal p99 of 541 ms, because a burst of loss lasts for frames and not for a time. A gap of 600 ms ended trust. |
 | | **After 1.1 s and 12 requests** | A silence costs up to 25 frames once, and then one a second. |
 | How fast are retries? | Three round trips, doubling after the first | 272 to 375 ms in `lossy-jitter`, and no gain on a congested radio |

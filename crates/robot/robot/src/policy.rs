@@ -55,7 +55,7 @@ pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
 /// The outages that a robot prepares for after such a report: a gap of 1 s, and a burst of loss after it.
 pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1500);
 /// After the first retry of a sync, only one in this time has its proofs.
-pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest delay of one sync that a gateway can ask for.
 pub(crate) const SYNC_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A gateway can advance the schedule by one part in this many of the elapsed time.
