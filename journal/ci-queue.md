@@ -49,3 +49,12 @@ compilers, which is 0.42 cores each, and none missed a limit. CI reserves at lea
   cause is the SIGHUP for an orphaned process group with a stopped member, so it now has its own session. This is unconfirmed.
 - The converted tests keep their scripts' triggers and limits, but lost `--control`, and were not run again without their fixes.
 - A process that a PID namespace's end kills adds nothing to its job's CPU time, so the containers' servers are not counted.
+
+## The first full run
+
+It failed in eight jobs, and two more searched a hundred seeds for a bug that the sync had removed. Three failures were in the checks themselves:
+
+- The promise checker compared a lease's issue time with the start of the command that fetched it.
+- The gateways of the real-agent check knew no address of each other, so agents sent 10.4 frames a second against the simulator's 6.2. Publishing the
+  addresses gave 7.4 to 7.8, probably because agents then download the directory, which simulated robots do not. `forwarding_addresses` gave 6.2 to 6.3.
+- A sentence of the runbook had no step in its test.
