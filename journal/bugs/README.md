@@ -4,20 +4,18 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (21)
+## Open (18)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
-- [Offline verification accepts a copied lease](copied-lease-passes-offline-verification.md)
-- [Robots that gather at one access point are sometimes slowed (K13, T2)](crowded-zone-slows-robots.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [A faulty gateway took over a session at a gateway behind NAT (K5)](gateway-takes-over-session-behind-nat.md)
 - [An import of thousands of robots ends the leases of their site's running robots](large-import-ends-site-leases.md)
-- [A revoked robot that shows a running robot's ID is trusted](lone-impostor-is-trusted.md)
+- [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [After a long outage of a thin uplink, gateways still download several snapshots at once](long-outage-multiplies-snapshots.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
@@ -26,16 +24,16 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
-- [A withholding gateway slows robots on a dense access point (K12, T2)](withholding-gateway-slows-dense-site.md)
 
-## Partly fixed (4)
+## Partly fixed (5)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
+- [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (358)
+## Fixed (369)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -60,7 +58,9 @@ mechanism or the release that had it is gone.
 - [`--block-unknown` blocks the words of titles and notes, and later notes then revoke robots](block-unknown-blocks-note-words.md)
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
 - [A replica with a blocked log did not exit after a fatal error](blocked-log-prevents-fatal-exit.md)
+- [Blocking a word reported success for a robot that stayed trusted](blocked-word-hides-trusted-robot.md)
 - [A capitalized ID makes a list revoke excluded robots and omit listed ones](capitalized-id-disables-sections.md)
+- [A challenge waits for longer than its 3 s](challenge-exceeds-its-timeout.md)
 - [A greeting dropped numeric IDs](chat-message-drops-numeric-ids.md)
 - [A CI step passed without running (T6)](ci-passes-without-slow-links.md)
 - [CI ran no upgrade, and no full load in real time (T5)](ci-runs-no-upgrade.md)
@@ -97,14 +97,17 @@ mechanism or the release that had it is gone.
 - [A suggestion in the console did not select its robot](console-suggestion-selects-nothing.md)
 - [A responder was told that somebody else must act on a cloned key (U14)](console-tells-responder-to-wait.md)
 - [The contact list does not say that the suspect's own reports are missing](contacts-hide-gap-in-suspect-reports.md)
+- [The contact list does not say that a moved robot's reports are missing](contacts-hide-moved-witness.md)
 - [The contact list does not say that a retired robot's reports are missing](contacts-hide-retired-witness.md)
 - [The contact list does not say that a revoked robot's reports are missing](contacts-hide-revoked-witness.md)
 - [A move discards the robot's unreported contacts](contacts-lost-at-move.md)
 - [A suspect's contact leaves the list once it is revoked or moved](contacts-omit-revoked-neighbour.md)
 - [The contact list omits the robots that met a suspect outside its registered site](contacts-omit-robots-of-other-site.md)
 - [Neighbours beyond 256 are missing from a report that counts as complete](contacts-truncated-without-warning.md)
+- [Offline verification accepts a copied lease](copied-lease-passes-offline-verification.md)
 - [Robots stay slow for minutes after all replicas' clocks step back](corrected-replica-clocks-slow-robots.md)
 - [A correcting decision is sent before its digest is printed](correction-digest-follows-submission.md)
+- [Robots that gather at one access point are sometimes slowed (K13, T2)](crowded-zone-slows-robots.md)
 - [Replicas without peers counted as ready](cut-off-replicas-count-as-ready.md)
 - [Damage to a vote from just before a power loss is undetected](damage-before-power-loss-is-undetected.md)
 - [A moved robot with a damaged `sites.toml` silently returns to its former site](damaged-site-file-strands-moved-robot.md)
@@ -208,6 +211,7 @@ mechanism or the release that had it is gone.
 - [A lift rejects an admitted robot whose response is slow or overtaken](lift-rejects-delayed-response.md)
 - [A lift was reported as a slowed robot](lift-reported-as-slowed.md)
 - [A reader of the log can miss a revocation for good](log-follower-reads-older-record.md)
+- [A revoked robot that shows a running robot's ID is trusted](lone-impostor-is-trusted.md)
 - [A long round trip counts as an overload, and slows robots](long-round-trip-counts-as-overload.md)
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
@@ -244,9 +248,11 @@ mechanism or the release that had it is gone.
 - [Both copies of a replica's progress share one disk block](progress-copies-share-a-block.md)
 - [A faulty proposer filled every disk with padding (K3)](proposer-pads-blocks.md)
 - [The shared console got no refresh token from some providers (K18)](proxy-requests-no-refresh-token.md)
+- [A quick restart of an agent loses a contact without a gap](quick-restart-hides-lost-contact.md)
 - [An idle thin uplink counted as fast](quiet-thin-uplink-counts-as-fast.md)
 - [A quoted cell between two line breaks revokes the robot that it mentions](quoted-cell-read-as-ditto-marks.md)
 - [Without a writable state directory, a restart forgets a replica's replacement](read-only-gateway-forgets-replaced-key.md)
+- [A wrong clock of the reader shifts contact lists and audit searches](reader-clock-shifts-periods.md)
 - [A recovery called old copies of data directories complete](recover-counts-outdated-directories.md)
 - [`recover.yml` failed on a data directory that is a mount point](recover-data-directory-mount.md)
 - [`recover.yml` failed on a backup that preceded a replacement](recover-rejects-backup-before-replacement.md)
@@ -328,6 +334,7 @@ mechanism or the release that had it is gone.
 - [The ROS 2 adapter slows an observe-only robot after a failed check](ros2-slows-observe-only-robot.md)
 - [The ROS 2 adapter used a whole core without a command publisher](ros2-spins-without-command-publisher.md)
 - [An undecodable zone slows a robot until the adapter restarts](ros2-undecodable-zone-outlasts-publisher.md)
+- [A gateway withholds contacts for a second after a key rotation](rotation-withholds-contacts.md)
 - [A key rotation without five attestation keys stopped the cluster for good](rotation-without-closing-quorum-stops-cluster.md)
 - [`deploy.yml` failed after the runbook's replacement of a gateway key](runbook-gateway-key-blocks-playbook.md)
 - [A faulty replica saved feed credit and spent it at once (K7)](saved-feed-credit-fills-uplink.md)
@@ -387,10 +394,12 @@ mechanism or the release that had it is gone.
 - [The VDA 5050 bridge stops pausing revoked vehicles while it checks their retirement](vda5050-retirement-suspends-pause.md)
 - [A retired vehicle was paused 74 s late after another site's bulk retirement](vda5050-retirement-waits-for-other-retirements.md)
 - [After its start, the VDA 5050 bridge pauses a retired vehicle late](vda5050-start-delays-pause.md)
+- [The bridge took any JSON object as a confirmation](vda5050-trusts-state-without-fields.md)
 - [A flipped bit in the vote log's salt made a replica vote twice](vote-log-salt-error-forgets-votes.md)
 - [`robot waiting` misses requests at a newly published gateway](waiting-omits-published-gateway.md)
 - [A table with over 256 columns revokes no robot](wide-table-revokes-nothing.md)
 - [A withdrawn gateway key read robots' reports for 20 s](withdrawn-gateway-key-reads-reports.md)
+- [A withholding gateway slows robots on a dense access point (K12, T2)](withholding-gateway-slows-dense-site.md)
 - [Removing a zone from many robots briefly slowed those with many neighbours](zone-change-slows-site.md)
 - [Zone names come up to 16 s after a quorum returns](zone-names-late-after-quorum-returns.md)
 - [Zone names came up to 16 s after the leases](zone-names-late-after-uplink-returns.md)

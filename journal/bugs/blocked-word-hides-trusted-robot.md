@@ -1,5 +1,6 @@
 # Blocking a word reported success for a robot that stayed trusted
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** `revoke --block-unknown` blocked `n-1..n-4` and `n-3...` with exit code 0, and the robots stayed active. After a submission without a
   quorum, the resend also blocked the database keys of `--column ID` and the `not` of `n-2 not n-3`, with exit code 0.

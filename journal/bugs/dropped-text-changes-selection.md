@@ -1,5 +1,6 @@
 # Text that the list reader dropped changed the selection
 
+- **Status:** partly fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** Each of these ended with exit code 0.
 

@@ -1,5 +1,6 @@
 # The bridge took any JSON object as a confirmation
 
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Symptom:** A paused vehicle resumed and sent `Paused` in place of `paused`. It was neither paused again nor reported. A vehicle that connected
   22 s after its revocation and sent compressed states was reported, but got no `startPause`.
