@@ -179,7 +179,7 @@ impl<'a> Scan<'a> {
 
     /// Returns the position of `detection` in the map's frame.
     pub fn locate_detection(&self, detection: &Detection) -> [f64; 2] {
-        let ([x, y], (sine, cosine)) = (self.values.position_m, self.yaw.sin_cos());
+        let ([x, y], (sine, cosine)) = (self.values.position_m, libm::sincos(self.yaw));
         [
             x + cosine * detection.x - sine * detection.y,
             y + sine * detection.x + cosine * detection.y,
