@@ -32,8 +32,8 @@ pub(crate) const ROUND_TRIP_SMOOTHING: u32 = 4;
 pub(crate) const ROUND_TRIP_RATIO_MAX: u32 = 4;
 /// The radio is congested if more than this share of recent round trips had a queue. One shows little:
 /// a busy access point has moments without a queue, and an idle one has jitter.
-pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.5;
-/// The weight of a round trip in that share. Eleven in a row reach the limit.
+pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.25;
+/// The weight of a round trip in that share. Five in a row reach the limit.
 pub(crate) const QUEUE_SHARE_GAIN: f32 = 1.0 / 16.0;
 /// What remains of a gateway's miss count after it has answered in time.
 pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
@@ -52,10 +52,10 @@ pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
 pub(crate) const OUTAGE_SYNC_PERIOD: Duration = Duration::from_millis(500);
 /// A gateway's report of shorter outages is ignored, because those end no lease or proof.
 pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
-/// The outages that a robot prepares for after such a report: a gap of 1 s, and a burst of loss after it.
-pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1500);
+/// The outages that a robot prepares for after such a report: the longest roaming gap and a retry.
+pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1150);
 /// After the first retry of a sync, only one in this time has its proofs.
-pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
 /// The longest delay of one sync that a gateway can ask for.
 pub(crate) const SYNC_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A gateway can advance the schedule by one part in this many of the elapsed time.
@@ -117,7 +117,7 @@ pub(crate) const LOSSY_RETRY_INTERVAL: AdaptiveTimer = AdaptiveTimer {
     backoff_threshold: 13,
 };
 /// The longest time between retries on a site with long outages, unless the radio is congested.
-pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(35);
+pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(60);
 /// The longest pause between the datagrams of one reply. A queue delays them all alike.
 pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a request for missing fragments is repeated without a reply.

@@ -398,8 +398,7 @@ mod tests {
 
     #[test]
     fn only_a_lasting_queue_at_the_primary_gateway_cancels_the_outage_margin() {
-        for (slow_gateway, sample_count, expected) in
-            [(0, 7, false), (0, 13, true), (1, 100, false)]
+        for (slow_gateway, sample_count, expected) in [(0, 3, false), (0, 7, true), (1, 100, false)]
         {
             let mut traffic = create_traffic_control();
             traffic.has_outages = true;
