@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use qlease_client::inventory::parse_inventory;
 use qlease_client::{ChangePlan, Selector, parse_labels};
-use qlease_config::{GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig};
+use qlease_config::{FleetConfig, GatewayConfig, HostAddress, ReplicaConfig};
 use qlease_core::{Digest, PublicKey, RobotId, SignatureSuite, Timing, TrustBundle};
 use qlease_dst::Setup;
 use qlease_registry::{Genesis, Labels, Registry};
@@ -47,7 +47,7 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
         | text.parse::<Scenario>().is_ok()
         | parse_toml::<ReplicaConfig>(text).is_some()
         | parse_toml::<GatewayConfig>(text).is_some()
-        | parse_toml::<OperatorConfig>(text).is_some()
+        | parse_toml::<FleetConfig>(text).is_some()
         | parse_toml::<qlease_agent::AgentConfig>(text).is_some()
         | parse_toml::<Timing>(text).is_some_and(|timing| timing.validate().is_ok())
         | parse_toml::<TrustBundle>(text).is_some_and(|bundle| bundle.validate().is_ok())

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use qlease_config::{ConfigFile, HostAddress, OperatorConfig};
+use qlease_config::{HostAddress, OperatorConfig};
 use qlease_core::{Digest, SigningKey, TrustBundle};
 use qlease_registry::{Person, Role};
 use tokio::task::JoinSet;

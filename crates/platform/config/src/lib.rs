@@ -6,6 +6,7 @@
 pub mod address;
 pub mod bundle;
 pub mod file;
+mod fleet;
 pub mod gateway;
 pub mod gateway_key;
 pub mod join_token;
@@ -19,6 +20,7 @@ pub mod replica;
 pub use address::HostAddress;
 pub use bundle::{export_trust_bundle, read_trust_bundle, write_newest_bundle, write_trust_bundle};
 pub use file::{ConfigError, ConfigFile, FileAccess, read_file, read_toml, write_file, write_toml};
+pub use fleet::{CELL_COUNT_MAX, CellConfig, CellName, FleetConfig};
 pub use gateway::{GatewayConfig, UdpConfig};
 pub use join_token::JoinTokenFile;
 pub use keys::{read_public_key, read_replica_keys, read_signing_key, write_signing_key};

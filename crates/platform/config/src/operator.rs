@@ -1,17 +1,16 @@
-//! The configuration file of the operator commands and the console.
+//! The settings of one operator for one cluster.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use qlease_core::{ClusterId, TrustBundle};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 use crate::bundle::{read_bundle_for_addresses, select_newest_bundle};
-use crate::{ConfigError, ConfigFile, HostAddress};
+use crate::{ConfigError, ConfigFile, FleetConfig, HostAddress};
 
-/// The settings of one operator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// One cell of a [`FleetConfig`], with the key. It serializes as a file without cell tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct OperatorConfig {
     /// The address at which the operator reaches each replica, in trust bundle order.
     pub replica_addresses: Vec<HostAddress>,
@@ -25,6 +24,19 @@ pub struct OperatorConfig {
 }
 
 impl OperatorConfig {
+    /// Reads a [`FleetConfig`] for a program that works with one cluster.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let fleet = FleetConfig::load(path)?;
+        let mut cells = fleet.list_cells();
+        match (cells.next(), cells.next()) {
+            (Some((_, config)), None) => Ok(config),
+            _ => Err(ConfigError::from_message(
+                path,
+                format!("file has {} cells, expected one", fleet.cells.len()),
+            )),
+        }
+    }
+
     /// Reads `trust_bundle_file` and checks it against `replica_addresses`.
     pub fn read_trust_bundle(&self) -> Result<TrustBundle, ConfigError> {
         read_bundle_for_addresses(&self.trust_bundle_file, &self.replica_addresses)
@@ -43,24 +55,5 @@ impl OperatorConfig {
     pub fn get_newest_bundle_file(&self, cluster: ClusterId) -> PathBuf {
         self.key_file
             .with_extension(format!("{cluster}.newest-bundle.toml"))
-    }
-}
-
-impl ConfigFile for OperatorConfig {
-    fn get_paths_mut(&mut self) -> Vec<&mut PathBuf> {
-        vec![&mut self.trust_bundle_file, &mut self.key_file]
-    }
-
-    fn validate(&self) -> Result<(), String> {
-        match self
-            .gateways
-            .iter()
-            .find(|(_, addresses)| addresses.is_empty())
-        {
-            Some((site, _)) => Err(format!(
-                "gateways.{site} is empty, expected at least one address"
-            )),
-            None => Ok(()),
-        }
     }
 }

@@ -18,7 +18,7 @@ use qlease_agent::protocol::{MotionReason, Status};
 use qlease_agent::{AgentClient, AgentConfig, StateDirectory};
 use qlease_config::file::check_absent;
 use qlease_config::{
-    ConfigFile, FileAccess, HostAddress, OperatorConfig, read_trust_bundle, write_newest_bundle,
+    ConfigFile, FileAccess, FleetConfig, HostAddress, read_trust_bundle, write_newest_bundle,
     write_toml,
 };
 use qlease_core::{RobotId, TrustBundle, ZoneId};
@@ -212,15 +212,10 @@ fn select_cluster(arguments: &InitArguments) -> anyhow::Result<(PathBuf, Vec<Hos
         .operator_config
         .as_ref()
         .context("expected --trust-bundle or --operator-config")?;
-    let mut config = OperatorConfig::load(path)?;
-    let gateways = config.gateways.remove(&arguments.site).with_context(|| {
-        format!(
-            "{} has no gateways for site {:?}, only for {:?}",
-            path.display(),
-            arguments.site,
-            config.gateways.keys()
-        )
-    })?;
+    let mut config = FleetConfig::load(path)?
+        .find_cell_of_gateways(&arguments.site)
+        .map_err(|message| anyhow::anyhow!("{} {message}", path.display()))?;
+    let gateways = config.gateways.remove(&arguments.site).unwrap_or_default();
     Ok((config.trust_bundle_file, gateways))
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qlease_client::{
     ChangeReport, Client, ClientOptions, DEFAULT_TIMEOUT, EntryResult, Progress, SignedChange,
 };
-use qlease_config::{ConfigFile, OperatorConfig};
+use qlease_config::OperatorConfig;
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotChange, SignedDecision};
 use serde_json::json;

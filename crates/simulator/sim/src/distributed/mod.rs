@@ -13,7 +13,7 @@ use std::time::SystemTime;
 
 use qlease_client::Client;
 use qlease_config::file::TOML_SIZE_MAX;
-use qlease_config::{ConfigError, ConfigFile, OperatorConfig, read_file};
+use qlease_config::{ConfigError, OperatorConfig, read_file};
 
 pub(crate) use merge::merge_parts;
 pub(crate) use part::Part;
