@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (18)
+## Open (17)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -13,7 +13,6 @@ mechanism or the release that had it is gone.
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
-- [A faulty gateway took over a session at a gateway behind NAT (K5)](gateway-takes-over-session-behind-nat.md)
 - [An import of thousands of robots ends the leases of their site's running robots](large-import-ends-site-leases.md)
 - [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [After a long outage of a thin uplink, gateways still download several snapshots at once](long-outage-multiplies-snapshots.md)
@@ -33,7 +32,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (369)
+## Fixed (370)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -165,6 +164,7 @@ mechanism or the release that had it is gone.
 - [A new gateway list made robots distrust each other](gateway-replacement-splits-site.md)
 - [Restarting one gateway on a thin uplink ends the leases of the other](gateway-restart-fills-uplink.md)
 - [A gateway's restart loses its contact reports](gateway-restart-loses-contacts.md)
+- [A faulty gateway took over a session at a gateway behind NAT (K5)](gateway-takes-over-session-behind-nat.md)
 - [A header selects a robot whose ID is a column name](header-selects-robot-with-column-name.md)
 - [The console and the monitoring ports have no TLS](http-ports-lack-tls.md)
 - [Two hung replicas let a removed key read reports after an uplink outage](hung-replicas-delay-key-removal.md)

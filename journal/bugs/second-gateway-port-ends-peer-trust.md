@@ -9,5 +9,5 @@
 - **Cause:** When two ports of one IP address give the same session, `detect_shared_session` adds the port to the destination hash of both links.
   Neither hash is then the gateway's own. It rejects every session datagram as `Forwarded` until `addressed_directly_until`, 15 s later.
 - **Fix:** The port is no longer hashed. This bug needs only an ordinary change, and the [one that it replaced](gateway-takes-over-session-behind-nat.md) needs a lying gateway.
-- **Cost:** That bug remains for gateways behind one IP address.
+- **Cost:** That bug remained for gateways behind one IP address, until each port got its own route.
 - **Test:** `testing/system/test_gateway_changes.py`.

@@ -11,7 +11,7 @@
   session closes, the outstanding proof requests are due at once, and leave when the next one opens. The timer that closes a session now also
   updates the open gateways. Behind the proxy, which adds a few ms, 2 of 13 restarts then slowed a real agent, for up to 0.07 s. Before,
   10 of 13 did, for up to 0.42 s. With a gateway and half of the agents of 0.3.0, it was 2 of 13, for 0.02 s.
-- **Still open:** A robot cannot tell a forged rejection from a true one in under a round trip, and the proofs have no such margin.
+- **Still open:** A rejection, a hello and a poll take three round trips at both robots of a pair, and the proofs have no such margin.
   This is the longest time in ms during which any of eight robots distrusted a neighbour, over 40 restarts in virtual time:
 
   | Round trip, ms | 32 | 40 | 48 | 60 | 80 |
@@ -19,7 +19,8 @@
   | Before | 12 | 380 | 508 | 820 | 1,220 |
   | Probes 30 ms apart, a failed attempt | 0 | 260 | 232 | 580 | 850 |
   | The same with immediate requests | 0 | 140 | 228 | 510 | 840 |
-  | Now | 0 | 0 | 146 | 458 | 830 |
+  | Overlapping probes | 0 | 0 | 146 | 458 | 830 |
+  | Now: a hello beside the first probe, whose welcome counts if it has the [pinned key](forged-notices-end-trust.md) | | 0 | 66 | 336 | 628 |
   | Before, with the probes removed | 0 | 0 | 28 | 268 | 792 |
 
 - **Rejected,** by analysis: using a new session while the old one is probed. A forged welcome would divert the robot's proofs for a round

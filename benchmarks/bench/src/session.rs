@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use qlease_clock::read_wall_time;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX};
-use qlease_core::session::{HandshakeReply, Hello, SessionHeader, SessionKey, SessionRequest};
+use qlease_core::session::{
+    Destination, HandshakeReply, Hello, SessionHeader, SessionKey, SessionRequest,
+};
 use qlease_core::{GrantIndex, RobotId};
 
 use crate::deployment::derive_robot_key;
@@ -17,7 +19,7 @@ const HELLO_COUNT_MAX: usize = 50;
 pub struct RobotSession {
     pub grant_index: GrantIndex,
     key: SessionKey,
-    destination_hash: u16,
+    destination: Destination,
 }
 
 impl RobotSession {
@@ -42,7 +44,7 @@ impl RobotSession {
                     return Ok(Self {
                         grant_index,
                         key,
-                        destination_hash: SessionHeader::hash_destination(gateway.ip()),
+                        destination: gateway.into(),
                     });
                 }
             }
@@ -57,7 +59,7 @@ impl RobotSession {
             instance_id: 0,
             sequence: read_wall_time().0,
             cookie,
-            destination_hash: self.destination_hash,
+            destination: self.destination,
         };
         self.key.encode_request(header, request)
     }

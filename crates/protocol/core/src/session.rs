@@ -16,8 +16,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::delivery::{Delivery, DeliveryItem, Schedule};
 pub use self::envelope::{
-    EncodedItems, REQUEST_BODY_SIZE_MAX, SessionHeader, SessionId, SessionKey,
-    decode_unverified_reply, decode_unverified_request, find_forwarded_bytes,
+    Destination, EncodedItems, REQUEST_BODY_SIZE_MAX, SessionHeader, SessionId, SessionKey,
+    SessionTag, decode_unverified_reply, decode_unverified_request, find_forwarded_bytes,
 };
 pub use self::forwarding::{Forwarding, ForwardingBuffer};
 pub use self::handshake::{HandshakeReply, Hello, Welcome};

@@ -2,13 +2,18 @@
 //!
 //! A renewal needs no session: without one, a request is sent plain. `docs/protocol/sessions.md`
 //! specifies the handshake.
+//!
+//! Any host can answer a hello. But a gateway derives the same key after a restart, so the robot *pins* its
+//! first key. It uses another only until a welcome shows that the gateway still has the pinned one.
 
 use alloc::boxed::Box;
 use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::radio::{Cookie, CookieReply};
-use qlease_core::session::{SessionHeader, SessionKey, SessionRequest, SyncKind, Welcome};
+use qlease_core::session::{
+    SessionHeader, SessionKey, SessionRequest, SessionTag, SyncKind, Welcome,
+};
 use qlease_core::{Digest, MonotonicTime};
 
 use crate::event::{Outbox, TrafficClass};
@@ -16,6 +21,9 @@ use crate::policy::{
     HANDSHAKE_BACKOFF, IDLE_SESSION_INTERVAL, SESSION_CHECK_DURATION_MIN,
     SESSION_CHECK_INTERVAL_MIN, SESSION_SILENCE_COUNT,
 };
+
+/// How long a session under a new key must last to replace the pinned key.
+const PIN_DELAY: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct GatewayLink {
@@ -31,6 +39,9 @@ pub(crate) struct GatewayLink {
 #[derive(Debug, Default)]
 pub(crate) struct LinkSession {
     key: Option<Box<SessionKey>>,
+    pinned_key: Option<Box<SessionKey>>,
+    /// When `key` gets pinned, if it differs from `pinned_key`.
+    pin_time: Option<MonotonicTime>,
     /// It never decreases, so a delayed welcome cannot make the robot repeat a number that it has sent.
     last_sent_sequence: u64,
     /// The number that the welcome gave, or a later one that the robot has sent.
@@ -99,7 +110,7 @@ impl GatewayLink {
             instance_id: self.instance_id,
             sequence: self.session.last_sequence,
             cookie: self.cookie,
-            destination_hash: SessionHeader::hash_destination(self.address.ip()),
+            destination: self.address.into(),
         };
         outbox.push_transmit(self.address, key.encode_request(header, request), class);
         self.session.has_sent = true;
@@ -151,12 +162,50 @@ impl LinkSession {
         self.key.is_none() || self.unconfirmed_poll_count > SESSION_SILENCE_COUNT
     }
 
-    /// Starts to use `key`, under which `welcome` has verified.
-    pub(crate) fn open(&mut self, now: MonotonicTime, key: SessionKey, welcome: &Welcome) {
-        (self.key, self.is_confirmed) = (Some(Box::new(key)), false);
+    /// Returns whether the session may be a forger's, because its key has replaced the pinned one.
+    pub(crate) fn has_unpinned_key(&self) -> bool {
+        self.pin_time.is_some()
+    }
+
+    /// Opens the session if the robot needs `welcome` and `tag` is valid. `derive_key` decapsulates its key.
+    pub(crate) fn handle_welcome(
+        &mut self,
+        now: MonotonicTime,
+        welcome: &Welcome,
+        tag: &SessionTag,
+        derive_key: impl FnOnce() -> SessionKey,
+    ) {
+        let is_in_doubt =
+            self.needs_hello() || self.has_unpinned_key() || self.pending_close.is_some();
+        let has_tag = |key: &SessionKey| is_in_doubt && key.verify_welcome(welcome, tag);
+        if self.pinned_key.as_deref().is_some_and(has_tag) {
+            self.key.clone_from(&self.pinned_key);
+            self.pin_time = None;
+        } else if let Some(key) = self.needs_hello().then(derive_key).filter(has_tag) {
+            self.pin_time = self.pinned_key.is_some().then(|| now + PIN_DELAY);
+            self.pinned_key.get_or_insert_with(|| Box::new(key.clone()));
+            self.key = Some(Box::new(key));
+        } else {
+            return;
+        }
+        (self.is_confirmed, self.pending_close) = (false, None);
         self.last_sequence = welcome.last_sequence.max(self.last_sent_sequence);
         (self.unconfirmed_poll_count, self.due_time) = (0, now);
         self.unanswered_request_count = 0;
+    }
+
+    /// Returns whether the backoff allows a hello beside the checks of an open session, and counts it.
+    pub(crate) fn try_repeat_hello(&mut self, now: MonotonicTime) -> bool {
+        let is_allowed = self.pending_close.is_some() && now >= self.retry_time;
+        if is_allowed {
+            self.record_attempt(now);
+        }
+        is_allowed
+    }
+
+    fn record_attempt(&mut self, now: MonotonicTime) {
+        self.retry_time = now + HANDSHAKE_BACKOFF.compute_delay(self.attempt_count);
+        self.attempt_count = self.attempt_count.saturating_add(1);
     }
 
     /// Returns whether `datagram` is from this session, which confirms it.
@@ -216,6 +265,9 @@ impl LinkSession {
         check_timeout: Duration,
     ) -> Option<SessionStep> {
         if self.is_confirmed {
+            if self.pin_time.take_if(|time| *time <= now).is_some() {
+                self.pinned_key.clone_from(&self.key);
+            }
             if now >= self.retry_time + IDLE_SESSION_INTERVAL {
                 self.attempt_count = 0;
             }
@@ -238,9 +290,8 @@ impl LinkSession {
             };
             return Some(SessionStep::Sync(SyncKind::Poll));
         }
-        self.retry_time = now + HANDSHAKE_BACKOFF.compute_delay(self.attempt_count);
+        self.record_attempt(now);
         self.due_time = self.retry_time;
-        self.attempt_count = self.attempt_count.saturating_add(1);
         if self.needs_hello() {
             return Some(SessionStep::Hello);
         }

@@ -34,9 +34,19 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    /// Creates the gateway of `site`. `seed` must be secret, and fresh at each start.
+    /// Creates a gateway of `site` without a lasting key. `seed` must be secret, and fresh at each start.
     pub fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
-        let status_table = Arc::new(StatusTable::new(seed));
+        Self::with_identity(site, bundle, seed, seed)
+    }
+
+    /// Like [`Self::new`], with a secret `identity_seed` by which robots recognize it after a restart.
+    pub fn with_identity(
+        site: SiteId,
+        bundle: TrustBundle,
+        seed: [u8; 32],
+        identity_seed: [u8; 32],
+    ) -> Self {
+        let status_table = Arc::new(StatusTable::new(seed, identity_seed));
         // There is no disk to wait for.
         status_table.contact_history.set_synced_serial(u64::MAX);
         Self {

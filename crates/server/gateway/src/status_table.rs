@@ -30,12 +30,12 @@ pub(crate) struct DiscoveryState {
 }
 
 impl StatusTable {
-    pub(crate) fn new(seed: [u8; 32]) -> Self {
+    pub(crate) fn new(seed: [u8; 32], identity_seed: [u8; 32]) -> Self {
         Self {
             discovery: Mutex::default(),
             forwarding_targets: ForwardingTargets::new(seed),
             contact_history: Arc::default(),
-            sessions: SessionTable::new(seed),
+            sessions: SessionTable::new(identity_seed),
         }
     }
 

@@ -1,7 +1,7 @@
 //! The header and the tag around a session message.
 
 use alloc::vec::Vec;
-use core::net::IpAddr;
+use core::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 use hmac::{Hmac, KeyInit, Mac};
@@ -18,7 +18,8 @@ use crate::{DatagramType, Digest, Statement};
 /// HMAC-SHA-256 truncated to 96 bits. A guess can only be tested by sending it.
 const TAG_SIZE: usize = 12;
 
-pub(super) type SessionTag = [u8; TAG_SIZE];
+/// Authenticates a datagram or a welcome.
+pub type SessionTag = [u8; TAG_SIZE];
 
 /// Precedes a proof set under its tag. No datagram starts with it.
 const FORWARDING_DOMAIN: &[u8] = b"qlease/forwarded-proofs\0";
@@ -83,13 +84,33 @@ pub struct SessionHeader {
     pub sequence: u64,
     /// Valid for one source address, so that a replay from another one is ignored.
     pub cookie: Cookie,
-    /// The result of [`Self::hash_destination`] for the IP address to which the robot sent the datagram.
-    pub destination_hash: u16,
+    /// The address to which the robot sent the datagram.
+    pub destination: Destination,
 }
 
-impl SessionHeader {
-    /// Hashes a gateway's IP address.
-    pub fn hash_destination(ip: IpAddr) -> u16 {
+/// A short form of a gateway's address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Destination {
+    ip_hash: u16,
+    port: u16,
+}
+
+impl From<SocketAddr> for Destination {
+    fn from(address: SocketAddr) -> Self {
+        Self {
+            ip_hash: Self::hash_ip(address.ip()),
+            port: address.port(),
+        }
+    }
+}
+
+impl Destination {
+    /// Returns whether the address has `ip`, or one with the same hash.
+    pub fn has_ip(self, ip: IpAddr) -> bool {
+        self.ip_hash == Self::hash_ip(ip)
+    }
+
+    fn hash_ip(ip: IpAddr) -> u16 {
         let ip = match ip {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
             IpAddr::V6(ip) => ip,
@@ -299,7 +320,7 @@ mod tests {
             instance_id: 2,
             sequence: 3,
             cookie: Cookie::default(),
-            destination_hash: 4,
+            destination: Destination::default(),
         };
         let body = SessionRequest::Sync(Default::default());
         let (request, mut reply) = (key.encode_request(header, &body), Vec::new());

@@ -80,6 +80,13 @@ impl PeerSet {
             .unwrap_or_default()
     }
 
+    /// Discards the claims of a session with a forger of `gateway`. A suspension stays, because a lying
+    /// gateway can pose as its own forger.
+    pub(crate) fn reset_notice_source(&mut self, gateway: usize) {
+        let source = &mut self.notice_sources[gateway];
+        (source.own_removal, source.acknowledged_version) = Default::default();
+    }
+
     pub(super) fn handle_notice(
         &mut self,
         context: &mut PeerContext<'_>,

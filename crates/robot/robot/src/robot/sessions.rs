@@ -30,22 +30,22 @@ impl Robot {
                 let check_timeout = traffic.compute_session_check_timeout(gateway);
                 match link.session.handle_timeout(now, check_timeout) {
                     None => {}
-                    Some(SessionStep::Hello) => {
-                        let hello = Hello {
-                            request_id: link.hello_request_id,
-                            robot: self.robot_id.clone(),
-                            public_key: Box::new(self.key.derive_public_key()),
-                        };
-                        self.outbox.push_transmit(
-                            link.address,
-                            hello.encode(),
-                            TrafficClass::Control,
-                        );
-                    }
+                    Some(SessionStep::Hello) => self.send_hello(gateway),
                     Some(SessionStep::Sync(kind)) => self.send_empty_sync(now, gateway, kind),
                 }
             }
         }
+    }
+
+    fn send_hello(&mut self, gateway: usize) {
+        let link = &self.renewal.channel.links[gateway];
+        let hello = Hello {
+            request_id: link.hello_request_id,
+            robot: self.robot_id.clone(),
+            public_key: Box::new(self.key.derive_public_key()),
+        };
+        self.outbox
+            .push_transmit(link.address, hello.encode(), TrafficClass::Control);
     }
 
     /// Handles a welcome, or the notice that a gateway lacks the session.
@@ -69,13 +69,15 @@ impl Robot {
                 welcome,
                 ciphertext,
                 tag,
-            } if session.needs_hello() => {
-                let key = SessionKey::new(&self.key.decapsulate_secret(ciphertext));
-                if key.verify_welcome(welcome, tag) {
-                    session.open(now, key, welcome);
+            } => {
+                let had_unpinned_key = session.has_unpinned_key();
+                session.handle_welcome(now, welcome, tag, || {
+                    SessionKey::new(&self.key.decapsulate_secret(ciphertext))
+                });
+                if had_unpinned_key && !session.has_unpinned_key() {
+                    self.peers.reset_notice_source(gateway);
                 }
             }
-            HandshakeReply::Welcome { .. } => {}
             HandshakeReply::UnknownSession { .. } => self.begin_session_close(now, gateway),
         }
     }
@@ -119,6 +121,12 @@ impl Robot {
         }
     }
 
+    /// Returns whether one forger may hold all sessions, and so could withdraw the lease.
+    pub(super) fn has_only_unpinned_keys(&self) -> bool {
+        let mut links = self.renewal.channel.links.iter();
+        links.all(|link| link.session.has_unpinned_key())
+    }
+
     /// Resumes the retries if the gateways were out of reach.
     pub(super) fn record_gateway_reply(&mut self, now: MonotonicTime) {
         if self.renewal.record_reply(now) {
@@ -138,6 +146,12 @@ impl Robot {
             } else {
                 now
             };
-        channel.links[gateway].session.begin_close(now, hello_time);
+        let is_only_gateway = channel.links.len() == 1;
+        let session = &mut channel.links[gateway].session;
+        session.begin_close(now, hello_time);
+        // Until the checks have failed, only a welcome under the pinned key counts.
+        if (is_only_gateway || session.has_unpinned_key()) && session.try_repeat_hello(now) {
+            self.send_hello(gateway);
+        }
     }
 }

@@ -156,6 +156,8 @@ impl Robot {
                     lease_reply = Some(GatewayMessage::Refusal(refusal))
                 }
                 DeliveryItem::Schedule(advice) => schedule = advice,
+                DeliveryItem::Removed { peer, .. }
+                    if peer == self.robot_id && self.has_only_unpinned_keys() => {}
                 DeliveryItem::ChainValues {
                     site_version,
                     links,

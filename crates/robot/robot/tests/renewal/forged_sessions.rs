@@ -129,24 +129,73 @@ fn forged_replies_to_every_request_close_no_session() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known bug forged-notices-end-trust")]
-fn host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease() {
-    let mut fleet = Fleet::boot(1);
-    fleet.run_for(3000);
-    assert_eq!(fleet.count_slow_robots(), 0);
-    let site_version = fleet.site.get_header().version.next();
-    (0..2).for_each(|gateway| fleet.site.restart_gateway(fleet.now, gateway));
-    fleet.run_steps(10_000, |fleet| {
+/// Answers the hellos of the next `duration_ms` before the gateways do, and returns their number.
+fn answer_hellos(fleet: &mut Fleet, duration_ms: u64) -> usize {
+    let (site_version, mut hello_count) = (fleet.site.get_header().version.next(), 0);
+    fleet.run_steps(duration_ms, |fleet| {
         for request in fleet.in_flight.clone() {
             if let Ok(hello) = Hello::decode(&request.payload) {
-                let replies = forge_replies(&hello, site_version);
-                fleet
-                    .in_flight
-                    .extend(replies.map(|payload| create_reply(&request, payload)));
+                hello_count += 1;
+                for payload in forge_replies(&hello, site_version).into_iter().rev() {
+                    fleet.in_flight.push_front(create_reply(&request, payload));
+                }
             }
         }
     });
+    hello_count
+}
+
+/// Returns whether robot 0 withdraws its lease at once when it is revoked, which takes both true sessions.
+fn is_revocation_noticed(fleet: &mut Fleet) -> bool {
+    fleet.site.change_grants(fleet.now, [], [0]);
+    fleet.run_for(100);
+    fleet.events.contains(&Event::LeaseWithdrawn)
+}
+
+#[test]
+fn host_that_answers_hellos_after_a_gateway_restart_cannot_withdraw_a_lease() {
+    // While no hello reaches a gateway, the forger's sessions stay open.
+    for outage_ms in [0, 3000] {
+        let mut fleet = Fleet::boot(1);
+        fleet.run_for(3000);
+        assert_eq!(fleet.count_slow_robots(), 0);
+        (0..2).for_each(|gateway| fleet.site.restart_gateway(fleet.now, gateway));
+        fleet.filter = Box::new(|datagram| Hello::decode(&datagram.payload).is_err());
+        let hello_count = answer_hellos(&mut fleet, outage_ms);
+        fleet.filter = Box::new(|_| true);
+        assert!(hello_count + answer_hellos(&mut fleet, 10_000) >= 2);
+        assert!(
+            !fleet.events.contains(&Event::LeaseWithdrawn),
+            "outage_ms {outage_ms}"
+        );
+        assert!(is_revocation_noticed(&mut fleet), "outage_ms {outage_ms}");
+    }
+}
+
+#[test]
+fn gateways_with_new_keys_withdraw_a_lease_only_once_one_key_is_pinned() {
+    for (replaced_count, delay_ms, expected) in
+        [(1, 12_000, true), (2, 12_000, false), (2, 620_000, true)]
+    {
+        let mut fleet = Fleet::boot(1);
+        fleet.run_for(3000);
+        (0..replaced_count)
+            .for_each(|gateway| fleet.site.replace_gateway(fleet.now, gateway, [9; 32]));
+        fleet.run_for(delay_ms);
+        assert_eq!(fleet.count_slow_robots(), 0);
+        assert_eq!(
+            is_revocation_noticed(&mut fleet),
+            expected,
+            "{replaced_count} keys replaced {delay_ms} ms ago"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug forged-notices-end-trust")]
+fn host_that_answers_the_first_hellos_of_a_robot_cannot_withdraw_a_lease() {
+    let mut fleet = Fleet::boot(1);
+    answer_hellos(&mut fleet, 10_000);
     assert!(
         !fleet.events.contains(&Event::LeaseWithdrawn),
         "known bug forged-notices-end-trust: the robot gave up its lease"

@@ -59,7 +59,8 @@ impl ScriptedSite {
     /// Creates a site with the grants of `robot-0` up to `robot_count`.
     pub(crate) fn new(robot_count: u32, chain_length: u16) -> Self {
         let (cluster, site_id) = (TestCluster::new(1), SiteId::from_name("north"));
-        let gateways = [0, 1].map(|index| create_gateway(&cluster, site_id, [index; 32]));
+        let gateways =
+            [0, 1].map(|index| create_gateway(&cluster, site_id, [index; 32], [index; 32]));
         let mut site = Self {
             cluster,
             is_stalled: false,
@@ -120,8 +121,18 @@ impl ScriptedSite {
     }
 
     pub(crate) fn restart_gateway(&mut self, now: MonotonicTime, index: usize) {
+        self.replace_gateway(now, index, [index as u8; 32]);
+    }
+
+    pub(crate) fn replace_gateway(
+        &mut self,
+        now: MonotonicTime,
+        index: usize,
+        identity_seed: [u8; 32],
+    ) {
         let seed = Digest::compute("test-gateway", &(now.0, index as u8)).0;
-        self.gateways[index] = create_gateway(&self.cluster, self.get_header().site, seed);
+        self.gateways[index] =
+            create_gateway(&self.cluster, self.get_header().site, seed, identity_seed);
         self.feeds[index].clear();
         self.chains = None;
     }
@@ -275,8 +286,13 @@ impl ScriptedSite {
     }
 }
 
-fn create_gateway(cluster: &TestCluster, site: SiteId, seed: [u8; 32]) -> Gateway {
-    let mut gateway = Gateway::new(site, cluster.bundle.clone(), seed);
+fn create_gateway(
+    cluster: &TestCluster,
+    site: SiteId,
+    seed: [u8; 32],
+    identity_seed: [u8; 32],
+) -> Gateway {
+    let mut gateway = Gateway::with_identity(site, cluster.bundle.clone(), seed, identity_seed);
     gateway.set_forwarding_addresses([0, 1].map(get_gateway_address));
     for replica in cluster.bundle.iter_replica_ids() {
         gateway.handle_connected(replica);

@@ -5,6 +5,7 @@
 
 use std::hash::{Hash, Hasher};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use qlease_core::radio::Cookie;
 use qlease_core::{Digest, MonotonicTime};
@@ -16,6 +17,9 @@ const PERIOD_MICROS: u64 = 300_000_000;
 /// The number of periods for which a cookie is accepted. An hour usually spares a robot the extra
 /// round trip when it returns to its other gateway.
 const VALID_PERIOD_COUNT: u8 = 12;
+
+pub(crate) const COOKIE_LIFETIME_MAX: Duration =
+    Duration::from_micros(PERIOD_MICROS * VALID_PERIOD_COUNT as u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CookieStatus {

@@ -23,6 +23,7 @@ use qlease_core::radio::{
 };
 use qlease_core::{DatagramType, GrantIndex, MonotonicTime, TimeNonce};
 
+pub(crate) use self::cookie::COOKIE_LIFETIME_MAX;
 use self::cookie::{CookieKey, CookieStatus};
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};

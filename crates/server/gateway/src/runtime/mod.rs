@@ -27,7 +27,7 @@ use qlease_clock::read_monotonic_time;
 use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
+use qlease_core::{Digest, Epoch, SignatureSuite, SigningKey, SiteId, TrustBundle};
 use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_monitoring::{listen_for_shutdown, spawn_monitoring_server};
 use qlease_net::{Identity, Listener, NetError};
@@ -83,7 +83,7 @@ pub struct StartupReport {
 
 /// Runs a gateway until SIGTERM or SIGINT.
 pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
-    let (report, identity) = read_files(config)?;
+    let (report, key) = read_files(config)?;
     if let Some(error) = report.storage_error {
         tracing::warn!(%error, "cannot read the stored trust bundle, so trust_bundle_file is used");
     }
@@ -93,7 +93,7 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
         .build()?;
     let result = runtime.block_on(async {
         let shutdown = listen_for_shutdown()?;
-        let mut server = Server::start(config, report.trust_bundle, identity).await?;
+        let mut server = Server::start(config, report.trust_bundle, &key).await?;
         tracing::info!(site = config.site, address = %server.local_address, "gateway started");
         tokio::select! {
             () = shutdown => {
@@ -110,11 +110,13 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
 
 /// Runs the checks with which [`run`] starts, except binding its ports. Changes nothing.
 pub fn check_startup(config: &GatewayConfig) -> Result<StartupReport, RuntimeError> {
-    read_files(config).map(|(report, _)| report)
+    let (report, key) = read_files(config)?;
+    Identity::new(&key)?;
+    Ok(report)
 }
 
 /// Without `key_file`, the identity is a temporary key, which only open feeds accept.
-fn read_files(config: &GatewayConfig) -> Result<(StartupReport, Identity), RuntimeError> {
+fn read_files(config: &GatewayConfig) -> Result<(StartupReport, SigningKey), RuntimeError> {
     let key = match &config.key_file {
         Some(path) => read_signing_key(path)?,
         None => SigningKey::generate(SignatureSuite::MlDsa44),
@@ -124,7 +126,7 @@ fn read_files(config: &GatewayConfig) -> Result<(StartupReport, Identity), Runti
         trust_bundle,
         storage_error,
     };
-    Ok((report, Identity::new(&key)?))
+    Ok((report, key))
 }
 
 /// The state that the threads share.
@@ -177,14 +179,19 @@ impl Server {
     async fn start(
         config: &GatewayConfig,
         bundle: TrustBundle,
-        identity: Identity,
+        key: &SigningKey,
     ) -> Result<Self, RuntimeError> {
+        let identity = Identity::new(key)?;
         let sockets = bind_robot_sockets(config)?;
         let local_address = sockets[0].local_addr()?;
         let listener = Listener::bind(local_address, &identity).await?;
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
-        let mut status_table = StatusTable::new(seed);
+        let identity_seed = Digest::compute(
+            "qlease/gateway-identity",
+            &(key.get_seed(), site, config.listen_address),
+        );
+        let mut status_table = StatusTable::new(seed, identity_seed.0);
         status_table.sessions.listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),

@@ -9,7 +9,7 @@ use qlease_core::codec;
 use qlease_core::feed::FEED_MESSAGE_SIZE_MAX;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ReplicaId, SiteId};
-use qlease_net::{NetError, connect};
+use qlease_net::{Identity, NetError, connect};
 use tokio::time::timeout;
 
 use super::feed_link::{UDP_BLOCKED_MESSAGE, connect_socket, receive_datagram};
@@ -38,7 +38,8 @@ pub enum ProbeError {
 /// Subscribes at `replica`, waits for its first valid attestation, and then probes UDP.
 /// The caller sets the timeout.
 pub async fn probe_feed(config: &GatewayConfig, replica: ReplicaId) -> Result<(), ProbeError> {
-    let (report, identity) = read_files(config)?;
+    let (report, key) = read_files(config)?;
+    let identity = Identity::new(&key).map_err(RuntimeError::from)?;
     let bundle = report.trust_bundle;
     bundle.get_replica_keys(replica).map_err(FeedError::from)?;
     let endpoint = create_endpoint(&config.replica_addresses[usize::from(replica.0)], &identity);

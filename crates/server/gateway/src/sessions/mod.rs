@@ -48,10 +48,12 @@ use self::recovery::RecoveryPush;
 use self::session::Session;
 pub(crate) use self::session::{AuthenticationError, DeliveryContext, DeliveryQueue, Sender};
 use crate::catalog::{Catalog, Site};
+use crate::responder::COOKIE_LIFETIME_MAX;
 use crate::{AddressPair, Outbox};
 
-/// How long the state of a robot without a grant outlives its last datagram.
-const RETENTION_DURATION: Duration = Duration::from_secs(600);
+/// How long the state of a robot without a grant outlives its last datagram. Its next session has the same
+/// key and an empty replay filter, so the cookies of its recorded datagrams must have expired.
+const RETENTION_DURATION: Duration = COOKIE_LIFETIME_MAX;
 
 /// The most deliveries for each call, so that those of a large site alternate with renewals.
 const DELIVERY_COUNT_MAX: usize = 128;
@@ -71,7 +73,8 @@ pub(crate) struct SessionTable {
 }
 
 impl SessionTable {
-    pub(crate) fn new(seed: [u8; 32]) -> Self {
+    /// A robot's session key depends only on its own key and on `identity_seed`.
+    pub(crate) fn new(identity_seed: [u8; 32]) -> Self {
         Self {
             listen_ip: None,
             directory: RwLock::default(),
@@ -79,7 +82,7 @@ impl SessionTable {
             outages: OutageEstimator::default(),
             recovery: RecoveryPush::default(),
             notified_deletion_count: AtomicUsize::new(0),
-            encapsulation_seed: Digest::compute("qlease/status-seed", &seed),
+            encapsulation_seed: Digest::compute("qlease/status-seed", &identity_seed),
             next_sweep_time: Mutex::default(),
         }
     }
@@ -280,15 +283,10 @@ impl SessionTable {
         grant: &Grant,
         public_key: &[u8; 800],
     ) -> Option<Session> {
-        // The time makes the key of an evicted session useless, and so its recorded datagrams.
+        // A robot recognizes a restarted gateway by the same key. New cookies stop replays.
         let seed = Digest::compute(
             "qlease/status-encapsulation",
-            &(
-                self.encapsulation_seed,
-                &grant.robot,
-                grant.key_hash,
-                now.as_micros(),
-            ),
+            &(self.encapsulation_seed, &grant.robot, grant.key_hash),
         );
         let (ciphertext, shared_secret) = EncapsulationKey::new(public_key.into())
             .ok()?

@@ -1,12 +1,13 @@
 //! The addresses to which a session's deliveries go.
 //!
-//! Behind destination NAT, a gateway cannot distinguish the NAT from a faulty gateway that forwards a
-//! robot's requests. So each destination that the robot authenticates has its own route, with a copy
-//! of every delivery and an equal share of the rate limits.
+//! A gateway cannot distinguish the translation of its address or port from a faulty gateway that
+//! forwards a robot's requests. So each destination that the robot authenticates has its own route, with
+//! a copy of every delivery and an equal share of the rate limits.
 
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
+use qlease_core::session::Destination;
 use smallvec::SmallVec;
 
 use crate::AddressPair;
@@ -28,7 +29,7 @@ pub(crate) struct RouteShare {
 
 #[derive(Clone, Copy, Debug)]
 struct Route {
-    destination_hash: u16,
+    destination: Destination,
     address: AddressPair,
     expiry: MonotonicTime,
 }
@@ -37,22 +38,17 @@ struct Route {
 pub(super) struct RouteTable(SmallVec<[Route; 1]>);
 
 impl RouteTable {
-    /// Records an authentic request from `address`. If it `is_direct`, `destination_hash` is that of
-    /// the gateway's own address, and no other route is needed.
+    /// Records an authentic request from `address` to `destination`.
     pub(super) fn record_request(
         &mut self,
         now: MonotonicTime,
         address: AddressPair,
-        destination_hash: u16,
-        is_direct: bool,
+        destination: Destination,
     ) -> RouteShare {
         let routes = &mut self.0;
-        if is_direct {
-            routes.clear();
-        }
         let index = routes
             .iter()
-            .position(|route| route.destination_hash == destination_hash)
+            .position(|route| route.destination == destination)
             .or_else(|| routes.iter().position(|route| route.address == address))
             .or_else(|| {
                 let oldest = (0..routes.len()).min_by_key(|&index| routes[index].expiry)?;
@@ -60,7 +56,7 @@ impl RouteTable {
             })
             .unwrap_or(routes.len());
         let route = Route {
-            destination_hash,
+            destination,
             address,
             expiry: now + ADDRESS_LIFETIME,
         };

@@ -185,8 +185,7 @@ impl Session {
         }
         // A faulty gateway can pass a robot's hello on, and would then be its address here. Its
         // datagrams are refused first, so that they evict no replay window.
-        let is_direct =
-            local_ip.map(SessionHeader::hash_destination) == Some(header.destination_hash);
+        let is_direct = local_ip.is_some_and(|ip| header.destination.has_ip(ip));
         if !is_direct && now < self.addressed_directly_until {
             return Err(AuthenticationError::Redirected);
         }
@@ -197,11 +196,12 @@ impl Session {
             return Err(AuthenticationError::Replay);
         }
         if is_direct {
+            if now >= self.addressed_directly_until {
+                self.routes = RouteTable::default();
+            }
             self.addressed_directly_until = now + ADDRESS_LIFETIME;
         }
-        let route = self
-            .routes
-            .record_request(now, address, header.destination_hash, is_direct);
+        let route = self.routes.record_request(now, address, header.destination);
         if self.clone_detector.record_instance(now, header.instance_id)
             && self.mailbox.has_known_grants()
             && self.try_charge_cost(now, Some(route), INSTANCE_COST)

@@ -158,7 +158,11 @@ fn session_that_replaces_another_gets_deliveries_and_notices() {
 #[test]
 fn evicted_session_leaves_no_deadline_and_its_successor_gets_deliveries() {
     let mut fleet = ScriptedFleet::new(3);
-    fleet.take_deliveries(600_000);
+    fleet.take_deliveries(3_600_000);
+    // The cookies have expired.
+    for index in [0, 2] {
+        fleet.sessions[index as usize] = fleet.open_session(index, index).unwrap();
+    }
     fleet.harness.revoke_grants(0..2);
     fleet.take_deliveries(0);
     let update = fleet

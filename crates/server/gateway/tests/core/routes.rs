@@ -1,21 +1,23 @@
 //! Requests of robot 0 that a faulty gateway forwards.
 
+use std::net::SocketAddr;
+
 use qlease_core::radio::{GatewayMessage, Query, Selection};
-use qlease_core::session::{ProofKind, SessionHeader, SessionRequest, Sync};
+use qlease_core::session::{ProofKind, SessionRequest, Sync};
 use qlease_gateway::Outcome;
 
 use crate::scripted_fleet::ScriptedFleet;
 
-/// The source port of a request, and the IP address to which the robot sent it.
-type Route = (u32, [u8; 4]);
+/// The source port of a request, and the address to which the robot sent it.
+type Route = (u32, ([u8; 4], u16));
 
-const DIRECT: Route = (0, [192, 0, 2, 0]);
-const TRANSLATED: Route = (0, [203, 0, 113, 1]);
-const FORWARDED: Route = (9, [198, 51, 100, 1]);
+const DIRECT: Route = (0, ([192, 0, 2, 0], 7400));
+const TRANSLATED: Route = (0, ([203, 0, 113, 1], 7400));
+const FORWARDED: Route = (9, ([198, 51, 100, 1], 7400));
 
 /// Repeats a request whose cookie is rejected. A faulty gateway also relays those replies.
 fn send_request(fleet: &mut ScriptedFleet, route: Route, request: &SessionRequest) -> Outcome {
-    fleet.sessions[0].1.destination_hash = SessionHeader::hash_destination(route.1.into());
+    fleet.sessions[0].1.destination = SocketAddr::from(route.1).into();
     let datagram = fleet.encode_request(0, request);
     let (outcome, replies) = fleet.send_datagram(route.0, &datagram);
     if outcome != Outcome::Cookie {
@@ -53,13 +55,13 @@ fn forwarded_request_redirects_no_delivery_with_or_without_destination_nat() {
 }
 
 #[test]
-#[should_panic(expected = "known bug gateway-takes-over-session-behind-nat")]
 fn forwarded_request_redirects_no_delivery_behind_a_shared_ip_address() {
-    let ports = list_delivery_ports(&[TRANSLATED, (FORWARDED.0, TRANSLATED.1)]);
-    assert!(
-        ports.contains(&0),
-        "known bug gateway-takes-over-session-behind-nat: the proof went to ports {ports:?}"
-    );
+    for route @ (_, (ip, port)) in [DIRECT, TRANSLATED] {
+        // Ports 0 and 256 send to the same local address.
+        let forwarded = (256, (ip, port + 1));
+        assert_eq!(list_delivery_ports(&[route, forwarded]), [0, 256]);
+        assert_eq!(list_delivery_ports(&[forwarded, route]), [0, 256]);
+    }
 }
 
 #[test]

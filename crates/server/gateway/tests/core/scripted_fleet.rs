@@ -106,7 +106,7 @@ impl ScriptedFleet {
             instance_id: 0,
             sequence: welcome.last_sequence,
             cookie: reply.cookie,
-            destination_hash: 0,
+            destination: Default::default(),
         };
         Some((key, header))
     }

@@ -29,6 +29,8 @@ pub(super) struct VirtualGateway {
     address: SocketAddr,
     forwarding_addresses: Vec<SocketAddr>,
     bundle: TrustBundle,
+    /// Stands for the key file. It is the seed of the first start.
+    identity_seed: Option<[u8; 32]>,
     core: Gateway,
 }
 
@@ -41,6 +43,7 @@ impl VirtualGateway {
     ) -> Self {
         Self {
             core: Gateway::new(site, bundle.clone(), [0; 32]),
+            identity_seed: None,
             site,
             address,
             forwarding_addresses,
@@ -54,7 +57,8 @@ impl Server for VirtualGateway {
         let (core, now, mut outbox) = (&mut self.core, step.clocks.monotonic, Outbox::default());
         match input {
             Input::Start { seed } => {
-                *core = Gateway::new(self.site, self.bundle.clone(), seed);
+                let identity_seed = *self.identity_seed.get_or_insert(seed);
+                *core = Gateway::with_identity(self.site, self.bundle.clone(), seed, identity_seed);
                 core.set_forwarding_addresses(self.forwarding_addresses.iter().copied());
             }
             Input::Connection(Endpoint::Replica(index), event) => match event {
