@@ -6,17 +6,17 @@ existing scenarios and the limits of the field tests are unchanged. These checks
 | Check | Was | Is | Reason given |
 |---|---|---|---|
 | A robot's recovery after silent gateways | 300 ms, under 100 requests | 1,050 ms, under 30 | **A regression:** a silent robot retries once a second. The harness answers intermediate syncs itself, so the count can be too low. |
-| Items that a flooding robot gets through | 420 | 500 | None |
+| Items that a flooding robot gets through | 420 | 420, restored | Each key exchange step is charged for the grant that it can cause. |
 | A withholding gateway | One-sided contact | Mutual contact | A one-sided peer keeps its trust, but no longer leaves that gateway. |
 | Slowdown during a site's upgrade (`testing/agents`) | 5 s, rolling gateways | 60 s, one joint restart | The radio protocol changes. No measurement supports 60, and that phase checks neither degraded time nor leases. |
 | Refused writes on full disks without decisions | 0 | 7 to 84, and no replica may stop | [The attested time](bugs/backward-step-revives-leases.md) |
 | Covered seconds in `renewal/exposure.rs` | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
 | Expiry of a gateway's route | 15 s | 25 s | None |
-| The two `asked_once_a_second` tests | Counted refreshes | Do not | Refreshes travel in every sync. |
-| The gateway's `assert_deliveries` | Checked grants, chain signers and indexes | Hides grants by default | None |
+| The two `asked_once_a_second` tests | Counted every message | Restored: exactly one request and one refresh a second | The refresh travels in the scheduled sync, and costs no frame. |
+| The gateway's `assert_deliveries` | Checked grants, chain signers and indexes | Restored | |
 | The promise check's malformed ID | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
 | Two ROS 2 holds | 20 s and 8 s | 3 s and 4 s | Shorter CI |
 | Unwritable state at a key rotation | Leases continue | Leases end | A trust bundle is stored before its use. |
 
-Also lost: the unit tests of the key poll's rate limit and timeouts, and the `--control` runs of the converted scripts. Nothing asserts that
-`test_key_exchange_survives_crash_and_lost_ciphertext` drops a datagram, though its filter matches the new format. The fixed crowded zone runs on three seeds.
+Also lost: the unit tests of the key poll's rate limit and timeouts, and the `--control` runs of the converted scripts.
+The fixed crowded zone runs on three seeds.

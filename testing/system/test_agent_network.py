@@ -6,6 +6,7 @@ import time
 
 from .harness import Agent, Cluster, UdpProxy, drop_packets, run_command, wait_until
 from .harness.fleet import measure_revocation
+from .harness.network import count_dropped_packets
 from .harness.sites import read_site_file
 
 AGENT_IP, AGENT_PORT = "127.0.0.9", 7700
@@ -74,3 +75,4 @@ def test_key_exchange_survives_crash_and_lost_ciphertext(site: Cluster) -> None:
     peer.start_process()
     peer.wait_for_lease()
     wait_until(lambda: observer.has_full_speed(["amr-2"]), "the second key exchange", 40, 0.1)
+    assert count_dropped_packets() == 1

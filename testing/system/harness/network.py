@@ -1,5 +1,6 @@
 """Faults of the calling thread's network namespace."""
 
+import re
 from collections.abc import Iterable
 
 from .process import run_command
@@ -15,6 +16,12 @@ def drop_packets(match: str) -> None:
         "add table inet faults; add chain inet faults input { type filter hook input priority 0; };"
         f"add rule inet faults input {match} counter drop",
     )
+
+
+def count_dropped_packets() -> int:
+    """Counts the packets that the rules of `drop_packets` have dropped."""
+    rules = run_command("nft list table inet faults").stdout
+    return sum(map(int, re.findall(r"counter packets (\d+)", rules)))
 
 
 def block_gateways(addresses: Iterable[str]) -> None:

@@ -207,9 +207,9 @@ fn flood_target(duration_ms: u64, message: ExchangeMessage<()>) -> usize {
 #[test]
 fn flooding_robot_is_limited_and_its_target_stays_trusted() {
     let forwarded_count = flood_target(6000, ExchangeMessage::Ciphertext(Box::new([0; _])));
-    // An item costs 16 ms, of 6 s and a burst of 2 s.
+    // An item costs 20 ms, of 6 s and a burst of 2 s.
     assert!(
-        (300..=500).contains(&forwarded_count),
+        (300..=420).contains(&forwarded_count),
         "{forwarded_count} of 3000 items"
     );
 }

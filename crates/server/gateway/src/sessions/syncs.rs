@@ -19,7 +19,7 @@ use super::outages::OUTAGE_RANGE_MS;
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
 
-/// With the next two, a robot can send 1,000 key proofs or 66 key exchange steps a second, or ask for
+/// With the next two, a robot can send 1,000 key proofs or 50 key exchange steps a second, or ask for
 /// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
 const ITEM_COST: Duration = Duration::from_millis(1);
 const EXCHANGE_COST: Duration = Duration::from_millis(14);
@@ -314,9 +314,8 @@ fn apply_item(
 
 fn compute_cost(sync: &Sync) -> Duration {
     let item_costs = sync.items.iter().map(|item| match item {
-        SyncItem::Exchange { needs_grant, .. } => {
-            ITEM_COST + EXCHANGE_COST + GRANT_COST * u32::from(*needs_grant)
-        }
+        // Either robot may get the other's grant.
+        SyncItem::Exchange { .. } => ITEM_COST + EXCHANGE_COST + GRANT_COST,
         SyncItem::LookUp(_) => ITEM_COST + GRANT_COST,
         SyncItem::Unmatched(_) => ITEM_COST,
     });

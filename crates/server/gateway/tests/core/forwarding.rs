@@ -73,18 +73,21 @@ fn either_gateway_serves_a_refresh_and_none_pushes_it() {
     site.assert_deliveries(900, [&[], &[]]);
     site.send_sync(1, 1, SyncKind::Scheduled, None);
     site.send_sync(1, 0, SyncKind::Retry { delay_ms: 30 }, None);
-    site.assert_deliveries(0, [&["1: Refresh 0"], &["1: Refresh 0"]]);
+    site.assert_deliveries(
+        0,
+        [&["1: Grant 0 v1, Refresh 0"], &["1: Grant 0 v1, Refresh 0"]],
+    );
 }
 
 #[test]
 fn only_the_primary_pushes_a_request_but_a_retransmission_avoids_it() {
     let mut site = Site::new(true);
     site.send_proof(0, 0, Request);
-    site.assert_deliveries(0, [&[], &["1: Request 0"]]);
+    site.assert_deliveries(0, [&[], &["1: Grant 0 v1, Request 0"]]);
     site.send_proof(0, 0, Retransmission);
     site.assert_deliveries(0, [&["1: Retransmission 0"], &[]]);
     site.send_proof(1, 1, Answer);
-    site.assert_deliveries(0, [&["0: Answer 1"], &[]]);
+    site.assert_deliveries(0, [&["0: Answer #1"], &[]]);
 }
 
 #[test]
@@ -92,9 +95,9 @@ fn gateways_that_cannot_reach_each_other_push_what_they_get() {
     let mut site = Site::new(false);
     site.send_sync(0, 0, SyncKind::Extra, Some(Refresh));
     site.assert_deliveries(497, [&[], &[]]);
-    site.assert_deliveries(1, [&["1: Refresh 0"], &[]]);
+    site.assert_deliveries(1, [&["1: Grant 0 v1, Refresh 0"], &[]]);
     site.send_sync(1, 1, SyncKind::Extra, Some(Request));
-    site.assert_deliveries(0, [&[], &["0: Request 1"]]);
+    site.assert_deliveries(0, [&[], &["0: Grant 1 v1, Request 1"]]);
 }
 
 #[test]
@@ -148,14 +151,14 @@ fn delayed_copy_does_not_take_a_robot_from_its_primary() {
     site.0[0].take_deliveries(0);
     assert_eq!(site.0[0].send_datagram(9, &delayed).0, Outcome::Forwarded);
     site.0[0].send_proof(0, 1, Request);
-    site.0[0].assert_deliveries(0, &["1: Request 0"]);
+    site.0[0].assert_deliveries(0, &["1: Grant 0 v1, Request 0"]);
 }
 
 #[test]
 fn removed_robot_is_not_forwarded_and_only_the_delivering_gateway_tells_its_peer() {
     let mut site = Site::new(true);
     site.send_proof(0, 0, Request);
-    site.assert_deliveries(0, [&[], &["1: Request 0"]]);
+    site.assert_deliveries(0, [&[], &["1: Grant 0 v1, Request 0"]]);
     site.0
         .iter_mut()
         .for_each(|fleet| fleet.harness.revoke_grants(0..1));

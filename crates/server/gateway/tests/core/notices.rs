@@ -38,11 +38,17 @@ fn notice_is_in_every_delivery_until_it_is_acknowledged_or_the_proof_has_expired
     fleet.take_deliveries(1000);
     fleet.template.notice_version = SiteVersion(2);
     fleet.send_items(1, []);
-    for expected in ["2: Answer 3, Removed 0 v2", "2: Answer 3"] {
+    for expected in [
+        [
+            "1: Grant 3 v2, Answer 3",
+            "2: Grant 3 v2, Answer 3, Removed 0 v2",
+        ],
+        ["1: Answer 3", "2: Answer 3"],
+    ] {
         for holder in [1, 2] {
             fleet.send_proof(3, holder, Answer);
         }
-        fleet.assert_deliveries(2000, &["1: Answer 3", expected]);
+        fleet.assert_deliveries(2000, &expected);
     }
 }
 
@@ -118,7 +124,7 @@ fn robot_that_keeps_a_grant_causes_no_notice() {
     ] {
         let mut fleet = ScriptedFleet::new(2);
         fleet.send_proof(0, 1, Answer);
-        fleet.assert_deliveries(0, &["1: Answer 0"]);
+        fleet.assert_deliveries(0, &["1: Grant 0 v1, Answer 0"]);
         let update = fleet.harness.commit_version(0..1, [grant]);
         fleet.harness.publish_update(ALL, &update);
         fleet.assert_deliveries(1000, &[]);
@@ -150,7 +156,7 @@ fn session_that_replaces_another_gets_deliveries_and_notices() {
     fleet.sessions[0] = fleet.open_session(0, 9).unwrap();
     fleet.send_items(0, []);
     fleet.send_proof(1, 0, Answer);
-    fleet.assert_deliveries(1000, &["0: Answer 1"]);
+    fleet.assert_deliveries(1000, &["0: Grant 1 v2, Answer 1"]);
     fleet.harness.revoke_grants(1..2);
     fleet.assert_deliveries(0, &["0: Removed 1 v3", "1: Removed 1 v3"]);
 }
@@ -174,7 +180,7 @@ fn evicted_session_leaves_no_deadline_and_its_successor_gets_deliveries() {
     fleet.send_items(3, []);
     fleet.send_proof(2, 3, Answer);
     fleet.send_proof(0, 3, Answer);
-    fleet.assert_deliveries(1000, &["3: Answer 2"]);
+    fleet.assert_deliveries(1000, &["3: Grant 2 v3, Answer 2"]);
 }
 
 #[test]
@@ -190,5 +196,5 @@ fn forged_updates_block_a_robot_for_one_lease_duration() {
     fleet.assert_deliveries(3100, &["0: Removed 0 v2"; 2]);
     fleet.harness.send_extensions(ALL);
     fleet.send_proof(0, 1, Answer);
-    fleet.assert_deliveries(0, &["1: Answer 0"]);
+    fleet.assert_deliveries(0, &["1: Grant 0 v1, Answer 0"]);
 }

@@ -29,7 +29,6 @@ fn send_pose(fleet: &mut ScriptedFleet, robot: u32, [x, vx]: [f64; 2], peers: &[
 #[test]
 fn approaching_robots_are_introduced_with_their_grants_until_one_is_removed() {
     let mut fleet = ScriptedFleet::with_primary(3);
-    fleet.shows_grants = true;
     send_pose(&mut fleet, 1, [13.0, -2.0], &[]);
     send_pose(&mut fleet, 2, [-13.0, 2.0], &[]);
     send_pose(&mut fleet, 2, [-13.0, -2.0], &[]);
@@ -66,7 +65,7 @@ fn reply_waits_up_to_40_ms_for_a_neighbours_pose_and_a_later_one_is_pushed() {
     fleet.assert_deliveries(1, &["0: Introductions [1]"]);
     fleet.assert_deliveries(60, &[]);
     send_pose(&mut fleet, 1, [1.0, 0.0], &[0]);
-    fleet.assert_deliveries(0, &["0: Refresh 1", "1: Refresh 0, Introductions [0]"]);
+    fleet.assert_deliveries(0, &["0: Refresh #1", "1: Refresh #0, Introductions [0]"]);
 }
 
 #[test]

@@ -27,8 +27,6 @@ pub(crate) struct ScriptedFleet {
     pub(crate) template: Sync,
     /// The sequence of the last proof set.
     pub(crate) sequence: u32,
-    /// Whether [`Self::assert_deliveries`] shows grants, and marks a name that is an index with `#`.
-    pub(crate) shows_grants: bool,
     /// The datagrams for the other gateway.
     pub(crate) forwarded: Vec<Vec<u8>>,
     /// The deliveries that no call has returned yet, each with its recipient.
@@ -60,7 +58,6 @@ impl ScriptedFleet {
             sessions: Vec::new(),
             template: Sync::default(),
             sequence: 0,
-            shows_grants: false,
             forwarded: Vec::new(),
             deliveries: Vec::new(),
         };
@@ -198,12 +195,7 @@ impl ScriptedFleet {
     pub(crate) fn assert_deliveries(&mut self, duration_ms: u64, expected: &[&str]) {
         let deliveries = self.take_deliveries(duration_ms);
         let actual = Vec::from_iter(deliveries.iter().map(|(recipient, delivery)| {
-            let items = Vec::from_iter(
-                delivery
-                    .items
-                    .iter()
-                    .filter_map(|item| describe_item(item, self.shows_grants)),
-            );
+            let items = Vec::from_iter(delivery.items.iter().filter_map(describe_item));
             format!("{recipient}: {}", items.join(", ").replace("robot-", ""))
         }));
         assert_eq!(actual, expected);
@@ -276,15 +268,14 @@ fn create_address(port: u32) -> AddressPair {
     }
 }
 
-fn describe_item(item: &DeliveryItem, shows_grants: bool) -> Option<String> {
+/// Marks a name that is a grant index with `#`.
+fn describe_item(item: &DeliveryItem) -> Option<String> {
     Some(match item {
         DeliveryItem::Proof(delivered) => match (&delivered.peer, delivered.proof.kind) {
             (PeerName::Id(robot), kind) => format!("{kind:?} {robot}"),
-            (PeerName::Index(index), kind) if shows_grants => format!("{kind:?} #{}", index.0),
-            (PeerName::Index(index), kind) => format!("{kind:?} {}", index.0),
+            (PeerName::Index(index), kind) => format!("{kind:?} #{}", index.0),
         },
         DeliveryItem::Exchange { peer, .. } => format!("Exchange {peer}"),
-        DeliveryItem::Grant(_) if !shows_grants => return None,
         DeliveryItem::Grant(membership) => format!(
             "Grant {} v{}",
             membership.grant.robot, membership.site_version
@@ -292,7 +283,13 @@ fn describe_item(item: &DeliveryItem, shows_grants: bool) -> Option<String> {
         DeliveryItem::Removed { peer, site_version } => format!("Removed {peer} v{site_version}"),
         DeliveryItem::Summary(_) => "Summary".into(),
         DeliveryItem::Refusal(refusal) => format!("{:?}", refusal.reason),
-        DeliveryItem::ChainValues { site_version, .. } => format!("ChainValues v{site_version}"),
+        DeliveryItem::ChainValues {
+            site_version,
+            links,
+        } => format!(
+            "ChainValues v{site_version} {:?}",
+            Vec::from_iter(links.iter().map(|(replica, _)| replica.0))
+        ),
         DeliveryItem::Schedule(schedule) if schedule.outage_ms == 0 => return None,
         DeliveryItem::Schedule(schedule) => format!("Outage {}", schedule.outage_ms),
         DeliveryItem::Introductions(indexes) => format!(

@@ -27,9 +27,12 @@ fn scheduled_sync_gets_the_newest_proof_of_each_sender_once_and_a_retry_gets_the
     fleet.assert_deliveries(900, &[]);
     for (kind, expected) in [
         (SyncKind::Poll, "0: "),
-        (SyncKind::Scheduled, "0: Refresh 1, Refresh 2"),
-        (RETRY, "0: Refresh 1, Refresh 2"),
-        (RETRY, "0: Refresh 1, Refresh 2"),
+        (
+            SyncKind::Scheduled,
+            "0: Grant 1 v1, Grant 2 v1, Refresh 1, Refresh 2",
+        ),
+        (RETRY, "0: Grant 1 v1, Grant 2 v1, Refresh 1, Refresh 2"),
+        (RETRY, "0: Grant 1 v1, Grant 2 v1, Refresh 1, Refresh 2"),
         (SyncKind::Scheduled, "0: "),
         (RETRY, "0: "),
     ] {
@@ -49,7 +52,7 @@ fn reordered_set_does_not_replace_a_newer_proof() {
     fleet.send_proof(1, 0, Refresh);
     fleet.send_sync(1, older);
     fleet.send_kind(0, SyncKind::Scheduled);
-    fleet.assert_deliveries(0, &["0: Refresh 1"]);
+    fleet.assert_deliveries(0, &["0: Grant 1 v1, Refresh 1"]);
 }
 
 #[test]
@@ -57,9 +60,9 @@ fn request_is_pushed_alone_and_so_is_its_answer() {
     let mut fleet = ScriptedFleet::with_primary(3);
     fleet.send_proof(2, 0, Refresh);
     fleet.send_proof(1, 0, Request);
-    fleet.assert_deliveries(0, &["0: Request 1"]);
+    fleet.assert_deliveries(0, &["0: Grant 1 v1, Request 1"]);
     fleet.send_proof(0, 1, Answer);
-    fleet.assert_deliveries(0, &["1: Answer 0"]);
+    fleet.assert_deliveries(0, &["1: Answer #0"]);
     fleet.send_proof(0, 1, Refresh);
     fleet.assert_deliveries(1000, &[]);
 }
@@ -69,15 +72,15 @@ fn request_is_answered_from_the_inbox_and_only_a_retransmission_repeats_that() {
     let mut fleet = ScriptedFleet::with_primary(2);
     fleet.send_proof(0, 1, Refresh);
     for (kind, expected) in [
-        (Request, &["1: Refresh 0"][..]),
+        (Request, &["1: Refresh #0"][..]),
         (Request, &[]),
-        (Retransmission, &["0: Retransmission 1", "1: Refresh 0"]),
+        (Retransmission, &["0: Retransmission #1", "1: Refresh #0"]),
     ] {
         fleet.send_proof(1, 0, kind);
         fleet.assert_deliveries(10, expected);
     }
     fleet.send_proof(0, 1, Refresh);
-    fleet.assert_deliveries(0, &["1: Refresh 0"]);
+    fleet.assert_deliveries(0, &["1: Refresh #0"]);
 }
 
 #[test]
@@ -87,10 +90,10 @@ fn pushes_keep_the_recipients_spacing_and_key_exchanges_do_not() {
     fleet.send_items(0, []);
     fleet.assert_deliveries(100, &[]);
     fleet.send_proof(1, 0, Request);
-    fleet.assert_deliveries(0, &["0: Request 1"]);
+    fleet.assert_deliveries(0, &["0: Grant 1 v1, Request 1"]);
     fleet.send_proof(2, 0, Request);
     fleet.assert_deliveries(99, &[]);
-    fleet.assert_deliveries(1, &["0: Request 2"]);
+    fleet.assert_deliveries(1, &["0: Grant 2 v1, Request 2"]);
     send_exchange(&mut fleet, 1, 0, ExchangeMessage::Request);
     fleet.assert_deliveries(0, &["0: Exchange 1"]);
 }
@@ -108,7 +111,7 @@ fn send_exchange(fleet: &mut ScriptedFleet, sender: u32, peer: u32, message: Exc
 #[test]
 fn start_of_an_exchange_gives_both_robots_a_public_key_once_and_its_last_proof_is_pushed() {
     let mut fleet = ScriptedFleet::with_primary(2);
-    (fleet.template.spacing_ms, fleet.shows_grants) = (100, true);
+    fleet.template.spacing_ms = 100;
     fleet.send_items(1, []);
     send_exchange(&mut fleet, 0, 1, ExchangeMessage::PublicKey(()));
     fleet.assert_deliveries(0, &["0: Exchange 1", "1: Grant 0 v1, Exchange 0"]);
@@ -144,7 +147,6 @@ fn delivery_has_the_senders_stamp_and_echoes_the_recipients_timestamp() {
 #[test]
 fn grant_goes_with_the_first_proof_to_each_robot_process_until_that_names_it_by_index() {
     let mut fleet = ScriptedFleet::with_primary(2);
-    fleet.shows_grants = true;
     for instance_id in [1, 2] {
         fleet.sessions[0].1.instance_id = instance_id;
         fleet.send_items(0, []);
@@ -167,7 +169,6 @@ fn grant_goes_with_the_first_proof_to_each_robot_process_until_that_names_it_by_
 #[test]
 fn lookup_gets_the_grant_and_the_proof_under_its_id() {
     let mut fleet = ScriptedFleet::with_primary(2);
-    fleet.shows_grants = true;
     fleet.send_proof(0, 1, Refresh);
     fleet.send_proof(1, 0, Retransmission);
     fleet.assert_deliveries(0, &["0: Retransmission #1", "1: Refresh #0"]);
@@ -188,7 +189,7 @@ fn requested_grant_is_proven_under_the_robots_version_even_if_it_was_replaced() 
     };
     let update = fleet.harness.commit_version(0..0, [grant]);
     fleet.harness.publish_update(ALL, &update);
-    (fleet.template.site_version, fleet.shows_grants) = (SiteVersion(1), true);
+    fleet.template.site_version = SiteVersion(1);
     for _ in 0..2 {
         let items = [1, 2, 1].map(|peer| ProofItem {
             peer: PeerName::Id(create_grant(peer).robot),
@@ -209,7 +210,6 @@ fn grant_whose_version_byte_has_wrapped_goes_with_refreshes_every_15_s() {
     };
     let update = fleet.harness.commit_version(0..0, [grant]);
     fleet.harness.publish_update(ALL, &update);
-    fleet.shows_grants = true;
     for second in 0..20 {
         fleet.template.site_version = SiteVersion(if second == 0 { 1 } else { 2 });
         fleet.send_proof(0, 1, Refresh);
@@ -239,7 +239,7 @@ fn flooding_sender_is_limited_and_displaces_no_proof_or_renewal() {
         50
     );
     fleet.send_kind(0, SyncKind::Scheduled);
-    fleet.assert_deliveries(0, &["0: Refresh 2, Refresh 1"]);
+    fleet.assert_deliveries(0, &["0: Grant 2 v1, Grant 1 v1, Refresh 2, Refresh 1"]);
     let sync = Sync {
         kind: SyncKind::Scheduled,
         lease: Some(create_lease_request(&TestRobot::new(1))),
@@ -290,6 +290,6 @@ fn end_of_a_stall_pushes_chain_values_once_to_the_robots_that_were_refused() {
     }
     fleet.harness.send_extensions(ALL);
     fleet.assert_deliveries(49, &[]);
-    fleet.assert_deliveries(1, &["1: ChainValues v1"]);
+    fleet.assert_deliveries(1, &["1: ChainValues v1 [0, 1, 2, 3, 4, 5, 6]"]);
     fleet.assert_deliveries(2000, &[]);
 }

@@ -39,13 +39,12 @@ fn create_exchange(sender: usize, receiver: usize, message: &ExchangeMessage) ->
     }
 }
 
-fn count_unscheduled_proofs(site: &Site, sender: usize) -> usize {
-    let is_unscheduled = |sent: &&Message| matches!(&sent.item, DeliveryItem::Proof(delivered) if delivered.proof.kind != ProofKind::Refresh);
-    site.sent
-        .iter()
-        .filter(|sent| sent.sender == sender)
-        .filter(is_unscheduled)
-        .count()
+/// Counts the refreshes of `sender`, which scheduled syncs carry, and all other messages that it caused.
+fn count_refreshes_and_others(site: &Site, sender: usize) -> (usize, usize) {
+    let is_refresh = |sent: &&Message| matches!(&sent.item, DeliveryItem::Proof(delivered) if delivered.proof.kind == ProofKind::Refresh);
+    let sent = site.sent.iter().filter(|sent| sent.sender == sender);
+    let refresh_count = sent.clone().filter(is_refresh).count();
+    (refresh_count, sent.count() - refresh_count)
 }
 
 #[test]
@@ -135,7 +134,7 @@ fn peer_that_answers_with_old_proofs_is_asked_once_a_second() {
         site.advance_ms(6000);
         site.sent.clear();
         site.advance_ms(10_000);
-        assert_eq!(count_unscheduled_proofs(&site, 1), 10);
+        assert_eq!(count_refreshes_and_others(&site, 1), (10, 10));
     }
 }
 
@@ -147,7 +146,7 @@ fn revoked_peer_that_keeps_answering_is_asked_once_a_second() {
     site.advance_ms(4000);
     site.sent.clear();
     site.advance_ms(10_000);
-    assert_eq!(count_unscheduled_proofs(&site, 0), 10);
+    assert_eq!(count_refreshes_and_others(&site, 0), (10, 10));
 }
 
 #[test]
