@@ -7,7 +7,7 @@ import pytest
 
 pytest.register_assert_rewrite("system.harness")
 
-from .harness import Cluster, Sandbox  # noqa: E402
+from .harness import Cells, Cluster, Sandbox  # noqa: E402
 
 SANDBOXES = pytest.StashKey[list[Sandbox]]()
 LOG_TAIL_SIZE = 600
@@ -42,6 +42,14 @@ def two_sites(site: Cluster) -> Cluster:
     site.create_site("south")
     site.start_gateways(site="south")
     return site
+
+
+@pytest.fixture
+def cells(sandbox: Sandbox) -> Cells:
+    """The cells north and south, each with a site of that name and two published gateways."""
+    cells = Cells(sandbox)
+    cells.start_cells()
+    return cells
 
 
 @pytest.fixture(scope="session")

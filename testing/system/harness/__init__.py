@@ -2,6 +2,7 @@
 
 from .agent import Agent, measure_limits, wait_for_full_speed
 from .assertions import assert_holds, expect_known_bug, poll_until, wait_until
+from .cells import Cell, Cells
 from .clock import OffsetClock
 from .cluster import QLEASE, REPLICA_COUNT, REPOSITORY, Cluster, Gateway, Replica, Server
 from .config import update_config
@@ -19,6 +20,8 @@ __all__ = [
     "REPOSITORY",
     "UPLINK_IP",
     "Agent",
+    "Cell",
+    "Cells",
     "Cluster",
     "Console",
     "Gateway",

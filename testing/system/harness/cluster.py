@@ -12,7 +12,7 @@ from .http import send_http_request
 from .network import UPLINK_IP
 from .operator import Operator
 from .process import Process
-from .sandbox import Sandbox
+from .sandbox import AnyProcess, Sandbox
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
@@ -26,10 +26,16 @@ class Server(Process):
     ROLE: str
 
     def __init__(
-        self, log_file: Path, program: Path, directory: Path, port: int, monitoring_port: int
+        self,
+        log_file: Path,
+        program: Path,
+        directory: Path,
+        port: int,
+        monitoring_port: int,
+        ip: str = "127.0.0.1",
     ) -> None:
         self.directory, self.port, self.monitoring_port = directory, port, monitoring_port
-        self.address = f"127.0.0.1:{port}"
+        self.address = f"{ip}:{port}"
         self.config_file = directory / f"{self.ROLE}.toml"
         super().__init__(log_file, [program, self.ROLE, "--config", self.config_file])
 
@@ -65,6 +71,8 @@ class Cluster(Operator):
     `first_port` + 100 + N. Each monitoring port is 10 higher.
     """
 
+    ip = "127.0.0.1"
+
     def __init__(
         self,
         sandbox: Sandbox,
@@ -92,8 +100,11 @@ class Cluster(Operator):
         for replica in self.replicas:
             self.initialize_replica(replica)
 
-    def list_replica_addresses(self, host: str = "127.0.0.1") -> list[str]:
-        return [f"{host}:{self.first_port + index}" for index in range(REPLICA_COUNT)]
+    def list_replica_addresses(self, host: str = "") -> list[str]:
+        return [f"{host or self.ip}:{self.first_port + index}" for index in range(REPLICA_COUNT)]
+
+    def add_process(self, process: AnyProcess) -> AnyProcess:
+        return self.sandbox.add_process(process)
 
     def get_log_file(self, process_name: str) -> Path:
         return self.sandbox.directory / f"{self.name}-{process_name}.log"
@@ -135,7 +146,7 @@ class Cluster(Operator):
             identity_key_file="identity.key",
             attestation_key_file="attestation.key",
         )
-        return self.sandbox.add_process(replica)
+        return self.add_process(replica)
 
     def initialize_replica(self, replica: Replica) -> None:
         genesis_file = self.directory / "genesis.bin"
@@ -151,7 +162,7 @@ class Cluster(Operator):
 
     def start_cluster(self) -> None:
         self.start_replicas()
-        self.create_site("north")
+        self.create_site(self.default_site)
 
     def rotate_keys(self, count: int) -> None:
         """A rotation is refused until the replicas have registered their next keys."""
@@ -169,15 +180,14 @@ class Cluster(Operator):
     def create_site(self, site: str, zones: str = "dock,aisle") -> None:
         self.submit_change("site create", site, "--zone", zones)
 
-    def create_gateways(self, count: int, site: str = "north") -> list[Gateway]:
+    def create_gateways(self, count: int, site: str = "") -> list[Gateway]:
         """Registers keys and writes configurations, also the administrator's `gateways`."""
-        gateways = []
+        gateways, site = [], site or self.default_site
         for index in range(len(self.gateways), len(self.gateways) + count):
             assert index < 10, f"gateway {index} would listen on a monitoring port"
             name, port = f"{site}-{index}", self.first_port + 100 + index
-            gateway = Gateway(
-                self.get_log_file(name), self.program, self.directory / name, port, port + 10
-            )
+            log_file, directory = self.get_log_file(name), self.directory / name
+            gateway = Gateway(log_file, self.program, directory, port, port + 10, self.ip)
             self.run_qlease(
                 f"keygen gateway --site {site} --name {name} --out-dir", gateway.directory
             )
@@ -190,15 +200,16 @@ class Cluster(Operator):
                 trust_bundle_file=str(self.trust_bundle_file),
                 key_file="gateway.key",
             )
-            gateways.append(self.sandbox.add_process(gateway))
+            gateways.append(self.add_process(gateway))
             self.gateway_addresses.setdefault(site, []).append(gateway.address)
         self.gateways += gateways
         self.submit_change("gateway-key add", *(g.directory / "gateway.pub" for g in gateways))
         update_config(self.config_file, gateways=self.gateway_addresses)
         return gateways
 
-    def start_gateways(self, count: int = 2, site: str = "north") -> list[Gateway]:
+    def start_gateways(self, count: int = 2, site: str = "") -> list[Gateway]:
         """Starts `count` new gateways, and publishes all that `site` has."""
+        site = site or self.default_site
         gateways = self.create_gateways(count, site)
         for gateway in gateways:
             gateway.start_process()
@@ -211,12 +222,13 @@ class Cluster(Operator):
         """Returns an agent without files, for `agent init` or `agent join` to fill."""
         directory = self.directory / robot_id
         agent = Agent(self.get_log_file(robot_id), self.agent_program, directory, robot_id)
-        return self.sandbox.add_process(agent)
+        return self.add_process(agent)
 
     def enrol_agents(
-        self, *robot_ids: str, site: str = "north", zones: str = "dock", options: Iterable[str] = ()
+        self, *robot_ids: str, site: str = "", zones: str = "dock", options: Iterable[str] = ()
     ) -> list[Agent]:
         """Runs `agent init` with `options` for each robot, and enrols all in one decision."""
+        site = site or self.default_site
         agents, rows = list(map(self.create_agent, robot_ids)), ["id,site,zones,key_hash\n"]
         for agent in agents:
             record = self.read_json(
@@ -229,7 +241,7 @@ class Cluster(Operator):
         return agents
 
     def start_agents(
-        self, *robot_ids: str, site: str = "north", options: Iterable[str] = ()
+        self, *robot_ids: str, site: str = "", options: Iterable[str] = ()
     ) -> list[Agent]:
         """Enrols and starts agents, and waits for their leases."""
         agents = self.enrol_agents(*robot_ids, site=site, options=options)

@@ -9,11 +9,14 @@ from .cluster import Cluster
 from .config import update_config
 
 
-def start_fleet(cluster: Cluster, count: int, **settings: object) -> list[Agent]:
-    """Joins amr-0 and following to north's published gateways, and waits for their full speed."""
-    token_file = cluster.directory / "north.token"
-    cluster.submit_change("robot join-token create --site north --zone dock --out", token_file)
-    agents = [cluster.create_agent(f"amr-{index}") for index in range(count)]
+def start_fleet(
+    cluster: Cluster, count: int, prefix: str = "amr", **settings: object
+) -> list[Agent]:
+    """Joins PREFIX-0 and following to the default site, and waits for their full speed."""
+    site = cluster.default_site
+    token_file = cluster.directory / f"{site}.token"
+    cluster.submit_change(f"robot join-token create --site {site} --zone dock --out", token_file)
+    agents = [cluster.create_agent(f"{prefix}-{index}") for index in range(count)]
     for agent in agents:
         options = "--token-file", token_file, "--dir", agent.directory
         cluster.run_qlease("agent join", agent.robot_id, *options)

@@ -21,6 +21,8 @@ class Operator:
     In each method, `command` is split into words and `arguments` are passed unchanged.
     """
 
+    default_site = "north"
+
     def __init__(self, sandbox: Sandbox, program: Path, config_file: Path) -> None:
         self.sandbox, self.program, self.config_file = sandbox, program, config_file
         self.environment = {"QLEASE_CONFIG": str(config_file), "NO_COLOR": "1"}
@@ -74,9 +76,10 @@ class Operator:
         return self.start_qlease(command, *arguments, *CHANGE_OPTIONS)
 
     def import_robots(
-        self, robot_ids: Iterable[str], site: str = "north", zones: str = "dock", labels: str = ""
+        self, robot_ids: Iterable[str], site: str = "", zones: str = "dock", labels: str = ""
     ) -> None:
         """Enrols robots that have no agent. `zones` and `labels` are separated by semicolons."""
+        site = site or self.default_site
         rows = [f"{id_},{site},{zones},{os.urandom(32).hex()},{labels}\n" for id_ in robot_ids]
         csv_file = self.sandbox.directory / f"{self.sandbox.create_name('robots')}.csv"
         csv_file.write_text("".join(["id,site,zones,key_hash,labels\n", *rows]))

@@ -42,7 +42,7 @@ class RoutedCluster(Cluster):
             run_command("ip link set uplink gso_max_segs 1 up")
             run_command(f"ip route add {route}")
 
-    def create_gateways(self, count: int, site: str = "north") -> list[Gateway]:
+    def create_gateways(self, count: int, site: str = "") -> list[Gateway]:
         gateways = super().create_gateways(count, site)
         for gateway in gateways:
             addresses = self.list_replica_addresses(REPLICA_IP)

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use qlease_config::gateway_key::{
     GATEWAY_PUBLIC_FILE_NAME, generate_gateway_key, read_gateway_public_file,
 };
-use qlease_config::keys::{OPERATOR_KEY_FILE_NAME, generate_operator_key, generate_replica_keys};
+use qlease_config::keys::{generate_operator_key, generate_replica_keys};
 use qlease_config::{ConfigError, read_trust_bundle, write_trust_bundle};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{ClusterId, Epoch, TrustBundle};
@@ -43,9 +43,9 @@ impl ClusterLayout {
         self.directory.join("operator.toml")
     }
 
-    /// Returns the path of the administrator's private key.
-    pub(crate) fn get_operator_key_file(&self) -> PathBuf {
-        self.directory.join(OPERATOR_KEY_FILE_NAME)
+    /// Returns the directory of the administrator's key.
+    pub(crate) fn get_operator_directory<'a>(&'a self, spec: &'a ClusterSpec) -> &'a Path {
+        spec.operator_directory.as_ref().unwrap_or(&self.directory)
     }
 
     /// Returns the directory with the configuration, log and keys of `node`.
@@ -129,7 +129,7 @@ impl ClusterLayout {
         let cluster = ClusterId(generate_random_bytes());
         let administrator = Operator {
             name: "admin".to_owned(),
-            public_key: generate_operator_key(&self.directory)?,
+            public_key: generate_operator_key(self.get_operator_directory(spec))?,
             role: Role::Administrator,
         };
         let genesis = Genesis {

@@ -1,7 +1,9 @@
 //! The configuration files that a local cluster generates.
 
 use qlease_config::gateway_key::GATEWAY_KEY_FILE_NAME;
-use qlease_config::keys::{ATTESTATION_KEY_FILE_NAME, IDENTITY_KEY_FILE_NAME};
+use qlease_config::keys::{
+    ATTESTATION_KEY_FILE_NAME, IDENTITY_KEY_FILE_NAME, OPERATOR_KEY_FILE_NAME,
+};
 use qlease_config::{
     ConfigError, ConfigFile, FileAccess, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig,
     write_toml,
@@ -26,7 +28,7 @@ impl LocalCluster {
         OperatorConfig {
             replica_addresses: self.get_replica_routes(None),
             trust_bundle_file: self.layout.get_trust_bundle_file(),
-            key_file: self.layout.get_operator_key_file(),
+            key_file: (self.layout.get_operator_directory(&self.spec)).join(OPERATOR_KEY_FILE_NAME),
             gateways: gateways.collect(),
         }
     }

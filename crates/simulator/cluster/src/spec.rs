@@ -12,6 +12,8 @@ use qlease_registry::RulesVersion;
 pub struct ClusterSpec {
     /// The executable, called as `PROGRAM replica|gateway --config FILE`.
     pub program: PathBuf,
+    /// The directory of the administrator's key, which cells share. Defaults to the cluster's.
+    pub operator_directory: Option<PathBuf>,
     /// The number of replicas, 3f + 1.
     pub replica_count: u8,
     /// The suite of the attestation keys.
@@ -35,6 +37,7 @@ impl ClusterSpec {
     pub fn new(program: impl Into<PathBuf>, site_names: Vec<String>) -> Self {
         Self {
             program: program.into(),
+            operator_directory: None,
             replica_count: 7,
             suite: SignatureSuite::default(),
             timing: Timing::default(),

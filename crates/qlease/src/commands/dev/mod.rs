@@ -1,35 +1,42 @@
-//! `qlease dev`: runs a cluster, a simulated fleet and the console on one machine.
+//! `qlease dev`: runs a cluster or cells, a simulated fleet and the console on one machine.
 
+mod cluster;
 pub mod fleet;
 mod map;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 use std::{env, fs};
 
-use anyhow::Context;
-use qlease_client::{Client, ClientOptions};
-use qlease_cluster::{ChildProcess, ClusterSpec, LocalCluster, Node};
+use anyhow::{Context, ensure};
+use futures::future::try_join_all;
+use qlease_cluster::{ChildProcess, Node};
+use qlease_config::{FileAccess, FleetConfig, write_toml};
 use qlease_console::{AccessToken, Console, ConsoleError};
 use qlease_monitoring::listen_for_shutdown;
-use qlease_registry::GatewayKeyChange;
-use qlease_sim::{World, enrol_fleet};
 use tokio::time::{sleep, timeout};
 
+use self::cluster::DevCluster;
+use self::fleet::FleetArguments;
 use crate::terminal::{print_message, print_note};
 
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const CONFIG_FILE_NAME: &str = "operator.toml";
 
 /// The console uses a free port if this one is taken. `qlease console` has another default.
 const CONSOLE_PORT: u16 = 7479;
 
 #[derive(clap::Args)]
 pub struct DevArguments {
-    /// Directory for keys, data and logs. A second run restarts the same cluster
+    /// Directory for keys, data and logs. A second run restarts the same cluster or cells
     #[arg(long = "data-dir", value_name = "DIR", default_value = "qlease-data")]
     data_directory: PathBuf,
+    /// Run one cell for each site, in DIR/cells/NAME, instead of one cluster for all
+    #[arg(long = "cells")]
+    has_cells: bool,
     /// Number of simulated robots. The default depends on the number of cores
     #[arg(long = "robots", value_name = "N", default_value_t = fleet::get_default_robot_count())]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -43,61 +50,70 @@ pub struct DevArguments {
 #[tokio::main(worker_threads = 4)]
 pub async fn run_command(arguments: &DevArguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let world = World::new(fleet::create_scenario(arguments.robot_count)?)?;
-    let site_names = world
-        .get_scenario()
-        .sites
-        .iter()
-        .map(|site| site.name.clone())
-        .collect();
-    let cluster = LocalCluster::open(
-        &arguments.data_directory,
-        ClusterSpec::new(env::current_exe()?, site_names),
-    )?;
-    // The file's presence tells scripts that the cluster is ready.
-    let config_file = cluster.get_layout().get_operator_config_file();
+    let directory = std::path::absolute(&arguments.data_directory)?;
+    ensure!(
+        !(arguments.has_cells && directory.join("trust-bundle.toml").exists()),
+        "{} has one cluster for all sites; omit --cells, or pass another --data-dir",
+        directory.display()
+    );
+    let fleet = FleetArguments {
+        has_cells: arguments.has_cells || directory.join(fleet::CELLS_DIRECTORY_NAME).exists(),
+        robot_count: arguments.robot_count,
+        neighbour_count: arguments.neighbour_count,
+        directory,
+    };
+    let clusters = (fleet.list_clusters()?.into_iter())
+        .map(|(directory, scenario)| DevCluster::open(scenario, &directory, &fleet.directory))
+        .collect::<Result<Vec<_>, _>>()?;
+    // The file's presence tells scripts that every cluster is ready.
+    let config_file = fleet.directory.join(CONFIG_FILE_NAME);
     remove_if_present(&config_file)?;
     let result = tokio::select! {
-        result = run_cluster(&cluster, &world, arguments.neighbour_count) => result,
+        result = run_clusters(&clusters, &fleet, &config_file) => result,
         () = shutdown => Ok(()),
     };
     remove_if_present(&config_file)?;
     result
 }
 
-async fn run_cluster(
-    cluster: &LocalCluster,
-    world: &World,
-    neighbour_count: Option<u8>,
+async fn run_clusters(
+    clusters: &[DevCluster],
+    fleet: &FleetArguments,
+    config_file: &Path,
 ) -> anyhow::Result<()> {
-    let config = cluster.get_operator_config();
-    let directory = cluster.get_layout().get_directory();
-    cluster.start_all()?;
+    let has_maps = fleet.neighbour_count.is_none();
+    let starts = clusters
+        .iter()
+        .map(|cluster| cluster.start_servers(has_maps));
     tokio::select! {
-        result = timeout(START_TIMEOUT, prepare_cluster(cluster, world, neighbour_count.is_none())) => {
-            result.with_context(|| format!("cluster is not ready after {START_TIMEOUT:?}; see the logs in {}", directory.display()))??;
-        }
-        message = wait_for_node_exit(cluster) => anyhow::bail!(message),
+        result = try_join_all(starts) => result?,
+        message = wait_for_node_exit(clusters) => anyhow::bail!(message),
+    };
+    for cluster in clusters {
+        cluster.servers.write_operator_config()?;
     }
-    let config_file = cluster.write_operator_config()?;
+    if fleet.has_cells {
+        write_toml(
+            config_file,
+            &merge_cell_configs(clusters)?,
+            FileAccess::Public,
+        )?;
+    }
+    let config = clusters[0].servers.get_operator_config();
     let token = AccessToken::load_or_create(&config_file.with_file_name("console.token"))?;
     let console = match Console::start(&config, CONSOLE_PORT, token.clone()).await {
         Err(ConsoleError::Bind { .. }) => Console::start(&config, 0, token).await?,
         result => result?,
     };
-    print_instructions(cluster, world, &console)?;
+    print_instructions(clusters, fleet, config_file, &console)?;
 
     let mut command = Command::new(env::current_exe()?);
-    command
-        .arg("dev-fleet")
-        .arg(config_file)
-        .arg(world.count_robots().to_string())
-        .args(neighbour_count.map(|count| count.to_string()));
-    let fleet_log_file = directory.join("fleet.log");
+    command.arg("dev-fleet").args(fleet.list_words());
+    let fleet_log_file = fleet.directory.join("fleet.log");
     let mut fleet = ChildProcess::spawn(command, &fleet_log_file)?;
     loop {
         // A node that the user kills stays down, so that the effect is visible.
-        if let Ok(message) = timeout(POLL_INTERVAL, wait_for_node_exit(cluster)).await {
+        if let Ok(message) = timeout(POLL_INTERVAL, wait_for_node_exit(clusters)).await {
             print_note(format_args!("{message}"));
         }
         if let Some(status) = fleet.poll_exit() {
@@ -109,84 +125,23 @@ async fn run_cluster(
     }
 }
 
-/// Enrols the fleet and waits until every gateway serves the resulting site versions.
-async fn prepare_cluster(
-    cluster: &LocalCluster,
-    world: &World,
-    has_maps: bool,
-) -> anyhow::Result<()> {
-    let config = &cluster.get_operator_config();
-    let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(START_TIMEOUT);
-    register_gateway_keys(&client, cluster).await?;
-    enrol_fleet(&client, world).await?;
-    for site in world.get_scenario().sites.iter().filter(|_| has_maps) {
-        // The user may have raised the approval threshold since an earlier start.
-        if let Err(error) = map::publish_floor(&client, &site.name, site.robot_count).await {
-            print_note(format_args!(
-                "the map of {} is not updated: {error:#}",
-                site.name
-            ));
-        }
-    }
-    let commands = client.plan_gateway_publication(None).await?.commands;
-    client.submit_commands(commands, "local gateways").await?;
-    for site in client.list_sites().await? {
-        let addresses = config
-            .gateways
-            .get(&site.name)
-            .map_or(&[][..], Vec::as_slice);
-        loop {
-            let status = client
-                .fetch_site_status(addresses, None, START_TIMEOUT)
-                .await;
-            if status
-                .gateways
-                .iter()
-                .all(|gateway| gateway.site_version >= Some(site.version))
-            {
-                break;
-            }
-            sleep(POLL_INTERVAL).await;
-        }
-    }
-    Ok(())
-}
-
-/// Registers the gateways of a site that an earlier start with a smaller fleet lacked.
-async fn register_gateway_keys(client: &Client, cluster: &LocalCluster) -> anyhow::Result<()> {
-    let access = client.get_feed_access().await?;
-    let mut keys = cluster.get_gateway_keys().to_vec();
-    keys.retain(|key| {
-        access
-            .keys
-            .iter()
-            .all(|view| view.fingerprint != key.fingerprint)
-    });
-    if access.is_key_required && !keys.is_empty() {
-        let command = qlease_registry::Command::ChangeGatewayKeys(GatewayKeyChange::Add(keys));
-        let record = client.submit_command(command, "new gateways").await?.record;
-        anyhow::ensure!(
-            record.outcomes[0].is_applied(),
-            "a gateway's key is withdrawn; delete the gateway-* directories in {} to generate new keys",
-            cluster.get_layout().get_directory().display()
+/// Names each cell after its only site.
+fn merge_cell_configs(clusters: &[DevCluster]) -> anyhow::Result<FleetConfig> {
+    let key_file = clusters[0].servers.get_operator_config().key_file;
+    let mut cells = BTreeMap::new();
+    for DevCluster { servers, world } in clusters {
+        let name = world.get_scenario().sites[0].name.parse();
+        cells.insert(
+            name.map_err(anyhow::Error::msg)?,
+            servers.get_operator_config().into(),
         );
     }
-    Ok(())
+    Ok(FleetConfig::new(key_file, cells))
 }
 
-async fn wait_for_node_exit(cluster: &LocalCluster) -> String {
+async fn wait_for_node_exit(clusters: &[DevCluster]) -> String {
     loop {
-        let describe_exit = |(node, status)| {
-            format!(
-                "{node} ended with {status}; see {}",
-                cluster.get_layout().get_log_file(node).display()
-            )
-        };
-        let messages: Vec<_> = cluster
-            .take_exited_nodes()
-            .into_iter()
-            .map(describe_exit)
-            .collect();
+        let messages = Vec::from_iter(clusters.iter().flat_map(DevCluster::take_exit_messages));
         if !messages.is_empty() {
             return messages.join("\n");
         }
@@ -195,8 +150,9 @@ async fn wait_for_node_exit(cluster: &LocalCluster) -> String {
 }
 
 fn print_instructions(
-    cluster: &LocalCluster,
-    world: &World,
+    clusters: &[DevCluster],
+    fleet: &FleetArguments,
+    config_file: &Path,
     console: &Console,
 ) -> anyhow::Result<()> {
     let program = env::current_exe()?;
@@ -205,15 +161,25 @@ fn print_instructions(
             .parent()
             .context("the executable has no directory")?,
     )?;
-    let config_file = quote_path(&cluster.get_layout().get_operator_config_file())?;
+    let config_file = quote_path(config_file)?;
+    let DevCluster { servers, world } = &clusters[0];
     let pids: Vec<_> = (0..3)
-        .filter_map(|index| cluster.get_pid(Node::Replica(index)))
+        .filter_map(|index| servers.get_pid(Node::Replica(index)))
         .map(|pid| pid.to_string())
         .collect();
     let (pids, robot) = (pids.join(" "), world.get_robot_id(0));
-    let replica_count = cluster.get_trust_bundle().replicas.len();
+    let replica_count = servers.get_trust_bundle().replicas.len();
+    let (cells, affected_robots) = if fleet.has_cells {
+        let site = &world.get_scenario().sites[0].name;
+        (
+            format!("{} cells with ", clusters.len()),
+            format!("only the robots of {site} slow down"),
+        )
+    } else {
+        (String::new(), "every robot slows down".into())
+    };
     print_message(format_args!(
-        "Running {replica_count} replicas, {gateway_count} gateways and {robot_count} robots. Ctrl-C stops them.
+        "Running {cells}{replica_total} replicas, {gateway_total} gateways and {robot_count} robots. Ctrl-C stops them.
 
 Console: {url}
 
@@ -222,11 +188,12 @@ Try in another terminal:
   qlease status
   qlease lease fetch {robot} --out robot.lease && qlease lease verify robot.lease
   qlease robot revoke {robot} --reason test
-  kill -STOP {pids}    # pause three replicas: every robot slows down
+  kill -STOP {pids}    # pause three replicas: {affected_robots}
   kill -CONT {pids}    # resume them: the fleet recovers
 ",
-        gateway_count = cluster.get_nodes().len() - replica_count,
-        robot_count = world.count_robots(),
+        replica_total = replica_count * clusters.len(),
+        gateway_total = (servers.get_nodes().len() - replica_count) * clusters.len(),
+        robot_count = fleet.robot_count,
         url = console.get_url(),
     ));
     Ok(())
