@@ -1,34 +1,31 @@
 //! The roofline: a UDP server that answers every datagram with one recorded reply.
 //!
 //! It uses batching and segmentation offload like the gateway, but parses nothing, keeps no state and
-//! never sleeps. Its only work is to copy the reply and set the request ID.
+//! never sleeps. Its only work is to copy the reply.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use qlease_clock::read_wall_time;
 use qlease_config::UdpConfig;
 use qlease_core::DatagramType;
 use qlease_core::radio::{Cookie, DATAGRAM_SIZE_MAX, GatewayMessage};
+use qlease_core::session::{
+    DeliveredProof, Delivery, DeliveryItem, SessionReply, SessionRequest, decode_unverified_reply,
+};
 use qlease_gateway::Outbox;
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
 
 use crate::cores::{CURRENT_THREAD, pin_thread};
-use crate::generator::{REQUEST_ID_RANGE, Target, locate_request_id};
+use crate::traffic::{Target, create_stamp};
 
 /// The longest wait for a datagram of the recorded reply.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// A request ID that no other field of a sync or a delivery is likely to equal.
-const RECORDED_REQUEST_ID: u32 = 0x5a17_c3e8;
-
-struct RecordedReply {
-    /// The fragments, back to back, and the delivery, each with the position of the request ID.
-    bursts: [(Vec<u8>, usize); 2],
-    /// The position of the request ID in a sync.
-    request_offset: usize,
-}
+/// The fragments, back to back, and the delivery.
+type RecordedReply = [Vec<u8>; 2];
 
 /// Records one reply of the gateway `original`, serves it with one thread on each of `cores`, and
 /// calls `measure` with the bare server as its target.
@@ -39,10 +36,8 @@ pub fn run_bare_server<T>(
 ) -> Result<T> {
     let reply = record_reply(original)?;
     let sockets = bind_sockets((Ipv4Addr::LOCALHOST, 0).into(), cores.len())?;
-    let target = Target {
-        address: sockets[0].local_addr()?,
-        ..original.clone()
-    };
+    let mut target = original.clone();
+    target.servers[0].address = sockets[0].local_addr()?;
     let is_stopped = AtomicBool::new(false);
     std::thread::scope(|scope| {
         let threads: Vec<_> = sockets
@@ -64,25 +59,20 @@ pub fn run_bare_server<T>(
 fn record_reply(target: &Target) -> Result<RecordedReply> {
     let socket = UdpSocket::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
     socket.set_read_timeout(Some(RECORDING_TIMEOUT))?;
-    socket.connect(target.address)?;
-    let encode_request = |cookie| target.encode_request(RECORDED_REQUEST_ID, cookie, 0, None);
-    let locate = |datagram: &[u8]| {
-        locate_request_id(datagram, RECORDED_REQUEST_ID)
-            .ok_or(anyhow!("datagram lacks the request ID"))
-    };
+    let server = &target.servers[0];
+    socket.connect(server.address)?;
+    let request = SessionRequest::Sync(target.create_scheduled_sync(0, true, read_wall_time()));
+    let encode_request = |cookie| server.sessions[0].encode_request(cookie, &request);
     socket.send(&encode_request(Cookie::default()))?;
     let (mut fragments, mut buffer) = (Vec::new(), [0; DATAGRAM_SIZE_MAX]);
     loop {
         let size = socket.recv(&mut buffer)?;
         let datagram = &buffer[..size];
         if DatagramType::read(datagram) == Some(DatagramType::SessionReply) {
-            return Ok(RecordedReply {
-                bursts: [
-                    (fragments, REQUEST_ID_RANGE.start),
-                    (datagram.to_vec(), locate(datagram)?),
-                ],
-                request_offset: locate(&encode_request(Cookie::default()))?,
-            });
+            let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)? else {
+                bail!("gateway sent no delivery");
+            };
+            return Ok([fragments, encode_with_proofs(target, delivery)]);
         }
         match GatewayMessage::decode(datagram)? {
             GatewayMessage::Cookie(reply) => drop(socket.send(&encode_request(reply.cookie))?),
@@ -90,6 +80,31 @@ fn record_reply(target: &Target) -> Result<RecordedReply> {
             message => bail!("gateway sent {message:?}, expected a lease"),
         }
     }
+}
+
+/// Replaces what the inbox happened to hold by the proofs of one period.
+fn encode_with_proofs(target: &Target, mut delivery: Delivery) -> Vec<u8> {
+    let now = read_wall_time();
+    delivery
+        .items
+        .retain(|item| matches!(item, DeliveryItem::Summary(_)));
+    let items = target
+        .contacts
+        .iter()
+        .flat_map(|_| target.create_refreshes(0, now));
+    delivery.items.extend(items.map(|item| {
+        DeliveryItem::Proof(DeliveredProof {
+            peer: item.peer,
+            stamp: create_stamp(now, false),
+            pose: None,
+            proof: item.proof,
+        })
+    }));
+    let mut datagram = Vec::new();
+    target.servers[0].sessions[0]
+        .key
+        .encode_reply(&SessionReply::Delivery(delivery), &mut datagram);
+    datagram
 }
 
 fn serve_reply(
@@ -104,19 +119,9 @@ fn serve_reply(
         Outbox::default(),
     );
     while !is_stopped.load(Ordering::Relaxed) {
-        for (source, request) in socket.receive_batch()? {
-            let Some(request_id) = request.get(reply.request_offset..reply.request_offset + 4)
-            else {
-                continue;
-            };
-            for (burst, offset) in &reply.bursts {
-                outbox.write_burst(source, |output| {
-                    let start = output.len();
-                    output.extend_from_slice(burst);
-                    for datagram in output[start..].chunks_mut(DATAGRAM_SIZE_MAX) {
-                        datagram[*offset..][..4].copy_from_slice(request_id);
-                    }
-                });
+        for (source, _) in socket.receive_batch()? {
+            for burst in reply {
+                outbox.write_burst(source, |output| output.extend_from_slice(burst));
             }
         }
         socket.send_all(&mut outbox);

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::Result;
+use qlease_cluster::Node;
 use qlease_config::UdpConfig;
 
 use crate::cores::{pin_process, read_cpu_time, reserve_cores};
@@ -18,18 +19,18 @@ pub struct Arguments {
     search: CapacitySearch,
     #[command(flatten)]
     deployment: DeploymentArguments,
-    /// Sites, each with one gateway [default: one for each core]
+    /// Sites [default: one for each core]
     #[arg(long)]
     site_count: Option<NonZeroUsize>,
+    /// Gateways of each site
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
+    gateway_count: u8,
     /// Each gateway's udp.thread_count
     #[arg(long, default_value_t = UdpConfig::default().thread_count)]
     thread_count: usize,
     /// Threads that generate the requests of one site
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=256))]
     generator_count: u32,
-    /// Also send the key proofs of the reference workload, whose p99 must meet the same limit
-    #[arg(long)]
-    key_proofs: bool,
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
@@ -43,6 +44,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     let deployment = Deployment::start(
         &arguments.deployment,
         site_count,
+        arguments.gateway_count.into(),
         robot_count_max
             .div_ceil(site_count as u32)
             .next_multiple_of(arguments.generator_count),
@@ -58,51 +60,41 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         .iter()
         .map(|&node| deployment.get_pid(node))
         .collect::<Result<Vec<_>>>()?;
+    let gateway_pids = (0..site_count)
+        .flat_map(|site| {
+            (0..arguments.gateway_count.into()).map(move |index| Node::Gateway { site, index })
+        })
+        .map(|node| deployment.get_pid(node))
+        .collect::<Result<Vec<_>>>()?;
     pids.iter().try_for_each(|&pid| pin_process(pid, &cores))?;
 
     arguments.search.find_capacity(|robot_count, duration| {
-        let mut targets = (0..site_count)
-            .map(|site| deployment.fetch_target(site))
+        let site_robot_count = robot_count.div_ceil(site_count as u32).next_multiple_of(arguments.generator_count);
+        let targets = (0..site_count)
+            .map(|site| deployment.fetch_target(site, site_robot_count as usize))
             .collect::<Result<Vec<_>>>()?;
-        targets
-            .iter_mut()
-            .for_each(|target| target.has_key_proofs = arguments.key_proofs);
-        let mut generators = create_generators(
-            arguments.generator_count * site_count as u32,
-            robot_count,
-            &targets,
-        )?;
+        let mut generators = create_generators(arguments.generator_count as usize, &targets)?;
         sample.take_measurement()?;
-        let (initial_cpu_time, start) = (read_cpu_time(&pids)?, Instant::now());
+        let (initial_cpu_time, initial_gateway_time) = (read_cpu_time(&pids)?, read_cpu_time(&gateway_pids)?);
+        let start = Instant::now();
         let generated = run_generators(&mut generators, &targets, |generator, target| {
             generator.generate_load(target, Pacing::OpenLoop, duration)
         })?;
+        let cores = (read_cpu_time(&pids)? - initial_cpu_time).div_duration_f64(start.elapsed());
+        let gateway_time = read_cpu_time(&gateway_pids)? - initial_gateway_time;
         let verified = sample.take_measurement()?;
+        let proofs: Measurement = generators.into_iter().map(|generator| generator.proof_measurement).sum();
+        let proof_p99_ms = arguments.deployment.key_proofs.map_or(0.0, |_| proofs.compute_p99_ms());
         println!(
-            "robots={robot_count} p99_ms={:.0} datagrams={:.1} cores={:.2} failed={} \
-             verified={} verified_p99_ms={:.0}",
+            "robots={robot_count} p99_ms={:.0} timely={:.3} proof_p99_ms={proof_p99_ms:.0} timely_proofs={:.3} \
+             verified_p99_ms={:.0} datagrams={:.1} cores={cores:.2} gateway_us_per_robot_s={:.1}",
             generated.compute_p99_ms(),
-            generated.datagram_count as f64 / generated.get_completed_count() as f64,
-            (read_cpu_time(&pids)? - initial_cpu_time).div_duration_f64(start.elapsed()),
-            generated
-                .due_count
-                .saturating_sub(generated.get_completed_count()),
-            verified.get_completed_count(),
+            generated.compute_timely_share(),
+            proofs.compute_timely_share(),
             verified.compute_p99_ms(),
+            generated.datagram_count as f64 / generated.get_completed_count() as f64,
+            gateway_time.div_duration_f64(duration) * 1e6 / f64::from(robot_count),
         );
-        let mut p99_ms = generated.compute_p99_ms().max(verified.compute_p99_ms());
-        if arguments.key_proofs {
-            let proofs: Measurement = generators
-                .into_iter()
-                .map(|generator| generator.proof_measurement)
-                .sum();
-            println!(
-                "proofs={} proof_p99_ms={:.0}",
-                proofs.get_completed_count(),
-                proofs.compute_p99_ms()
-            );
-            p99_ms = p99_ms.max(proofs.compute_p99_ms());
-        }
-        Ok(p99_ms)
+        Ok(generated.compute_p99_ms().max(verified.compute_p99_ms()).max(proof_p99_ms))
     })
 }

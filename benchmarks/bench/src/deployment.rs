@@ -1,4 +1,4 @@
-//! A real local cluster with enrolled robots and one gateway for each site.
+//! A real local cluster with enrolled robots.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
@@ -21,8 +21,8 @@ use rayon::prelude::*;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use crate::generator::Target;
 use crate::session::RobotSession;
+use crate::traffic::{Contacts, Server, Target};
 
 /// The first robots of each site run the full robot core. They and the next one are not generated.
 pub const SAMPLE_ROBOT_COUNT: u32 = 32;
@@ -52,6 +52,9 @@ pub struct DeploymentArguments {
     pub workload: Workload,
     #[arg(long, default_value_t)]
     suite: SignatureSuite,
+    /// Also send the key proofs and contact reports of the reference workload
+    #[arg(long, value_enum, value_name = "CONTACTS", num_args = 0..=1, default_missing_value = "announced")]
+    pub key_proofs: Option<Contacts>,
     /// The qlease executable [default: the one next to this program]
     #[arg(long)]
     program: Option<PathBuf>,
@@ -60,8 +63,9 @@ pub struct DeploymentArguments {
 pub struct Deployment {
     pub site_count: usize,
     workload: Workload,
-    /// Of the generated robots, by site.
-    sessions: Vec<Arc<[RobotSession]>>,
+    contacts: Option<Contacts>,
+    /// By site.
+    servers: Vec<Vec<Server>>,
     _runtime: Runtime,
     pub cluster: LocalCluster,
     _directory: TempDir,
@@ -72,6 +76,7 @@ impl Deployment {
     pub fn start(
         arguments: &DeploymentArguments,
         site_count: usize,
+        gateways_per_site: usize,
         generated_robot_count: u32,
         udp: UdpConfig,
     ) -> Result<Self> {
@@ -85,7 +90,7 @@ impl Deployment {
         let mut attestation = AttestationConfig::default();
         attestation.chain_duration_ms =
             u32::from(attestation.interval_ms) * u32::from(CHAIN_LENGTH_MAX);
-        (spec.gateways_per_site, spec.suite) = (1, arguments.suite);
+        (spec.gateways_per_site, spec.suite) = (gateways_per_site, arguments.suite);
         spec.gateway_overrides
             .insert("udp".to_owned(), toml::Value::try_from(udp)?);
         spec.replica_overrides.insert(
@@ -113,20 +118,27 @@ impl Deployment {
             }
             anyhow::Ok(())
         })?;
-        let open_sessions = |site| {
-            let gateway = cluster.get_gateway_addresses(site)[0];
+        let open_sessions = |site, address| {
             // A new site gives out its grant indexes in the order of enrolment.
-            (SAMPLE_ROBOT_COUNT + 1..grant_count)
+            let sessions = (SAMPLE_ROBOT_COUNT + 1..grant_count)
                 .into_par_iter()
                 .map(|index| {
-                    RobotSession::open(gateway, create_robot_id(site, index), GrantIndex(index))
+                    RobotSession::open(address, create_robot_id(site, index), GrantIndex(index))
                 })
+                .collect::<Result<_>>()?;
+            Ok(Server { address, sessions })
+        };
+        let list_servers = |site| {
+            let addresses = cluster.get_gateway_addresses(site).into_iter();
+            addresses
+                .map(|address| open_sessions(site, address))
                 .collect()
         };
         Ok(Self {
             site_count,
             workload: arguments.workload,
-            sessions: (0..site_count).map(open_sessions).collect::<Result<_>>()?,
+            contacts: arguments.key_proofs,
+            servers: (0..site_count).map(list_servers).collect::<Result<_>>()?,
             _runtime: runtime,
             cluster,
             _directory: directory,
@@ -149,8 +161,8 @@ impl Deployment {
         }
     }
 
-    /// Describes the current requests of the generated robots of `site`, from verified leases.
-    pub fn fetch_target(&self, site: usize) -> Result<Target> {
+    /// Describes the current requests of the first `robot_count` generated robots of `site`, from verified leases.
+    pub fn fetch_target(&self, site: usize, robot_count: usize) -> Result<Target> {
         let config = self.create_robot_config(site, SAMPLE_ROBOT_COUNT);
         let socket = UdpSocket::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, 0)))?;
         let mut query = LeaseQuery {
@@ -181,11 +193,11 @@ impl Deployment {
         query.attestations.sort_by_key(|tag| tag.0);
         query.attestations.dedup();
         Ok(Target {
-            address: config.gateways[0],
+            servers: self.servers[site].clone(),
+            robot_count,
             query,
-            sessions: self.sessions[site].clone(),
             is_mixed: self.workload == Workload::Mixed,
-            has_key_proofs: false,
+            contacts: self.contacts,
         })
     }
 }

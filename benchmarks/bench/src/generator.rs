@@ -1,139 +1,76 @@
 //! A light request generator. Its robots count datagrams, but verify nothing and never retry.
 //!
-//! Each robot has its own source address in 127.0.0.0/8 and its own cookie, and renews in its own session, so
-//! the gateway does the same work as for a real fleet. A request ID is the robot's index in its generator.
+//! Each robot has its own source address in 127.0.0.0/8, and its own cookie and session at each gateway, so
+//! the gateways do the same work as for a real fleet.
 
 use std::collections::VecDeque;
 use std::io::IoSlice;
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::sync::{Arc, Barrier};
+use std::sync::Barrier;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
-use nix::libc::{in_addr, in_pktinfo};
-use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use anyhow::{Result, anyhow, ensure};
+use nix::sys::socket::{MsgFlags, SockaddrStorage, sendmsg};
 use qlease_clock::read_wall_time;
 use qlease_config::UdpConfig;
-use qlease_core::radio::{Cookie, GatewayMessage, LeaseQuery, Selection};
+use qlease_core::radio::{Cookie, GatewayMessage};
 use qlease_core::session::{
-    DeliveryItem, LeaseRequest, SessionReply, SessionRequest, Sync, SyncKind, TaggedProofSet,
-    decode_unverified_reply,
+    DeliveredProof, DeliveryItem, ProofItem, ProofKind, ProofStamp, SYNC_PERIOD_MAX, SessionReply,
+    SessionRequest, Sync, SyncKind, decode_unverified_reply,
 };
 use qlease_core::timing::RENEWAL_BUDGET;
-use qlease_core::{DatagramType, Epoch, GrantIndex, Timing, WallTime};
+use qlease_core::{DatagramType, Timing, WallTime};
 use qlease_gateway::runtime::{BatchSocket, bind_sockets};
+use qlease_net::packet_info::PacketInfo;
 
-use crate::key_proofs::{create_proof_set, iter_delays};
 use crate::measurement::Measurement;
-use crate::session::RobotSession;
+use crate::traffic::{
+    CONTACT_REPORT_SYNC_COUNT, IDLE_SYNC_COUNT, RENEWAL_REQUEST_ID, STATUS_SYNC_COUNT, Target,
+    compute_stamp_age, create_contact_report, create_proof, create_stamp, create_status_report,
+};
 
-/// The position of the request ID in a fragment.
-pub const REQUEST_ID_RANGE: std::ops::Range<usize> = 2..6;
-
-/// Finds the position of `request_id` in a sync or a delivery.
-pub fn locate_request_id(datagram: &[u8], request_id: u32) -> Option<usize> {
-    datagram
-        .windows(4)
-        .position(|bytes| bytes == request_id.to_le_bytes())
-}
-
-/// Marks the request ID of a sync between two renewals.
-const INTERMEDIATE_FLAG: u32 = 1 << 31;
-
-/// The neighbours whose grants each renewal names, as in the reference workload.
-const CONTACT_COUNT: u32 = 10;
-
-/// The source address of each generator's robot 0.
+/// The source address of each site's robot 0.
 const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 0);
 
-/// The most robots of one generator, which keeps their addresses in 127.0.0.0/8.
-const ROBOT_COUNT_MAX: u32 = 1 << 23;
+/// The most robots of one site, which keeps their addresses in 127.0.0.0/8.
+const ROBOT_COUNT_MAX: usize = 1 << 23;
 
 /// The outstanding requests of one generator in a closed loop: two of the server's batches.
 const WINDOW_SIZE: usize = 64;
 
-/// A server, and the request that robots send to it.
-#[derive(Clone)]
-pub struct Target {
-    pub address: SocketAddr,
-    /// The query, except for its robot ID.
-    pub query: LeaseQuery,
-    pub sessions: Arc<[RobotSession]>,
-    /// Whether every third robot omits what it holds, and so downloads a whole lease.
-    pub is_mixed: bool,
-    /// Whether robots in an open loop also send key proofs to each other.
-    pub has_key_proofs: bool,
-}
+/// The most gateways of a site.
+const SERVER_COUNT_MAX: usize = 8;
 
-impl Target {
-    pub fn encode_request(
-        &self,
-        request_id: u32,
-        cookie: Cookie,
-        robot_number: usize,
-        proofs: Option<TaggedProofSet>,
-    ) -> Vec<u8> {
-        let is_renewal = request_id & INTERMEDIATE_FLAG == 0;
-        let holds_lease = !(is_renewal && self.is_mixed && request_id.is_multiple_of(3));
-        let lease = LeaseRequest {
-            request_id,
-            epoch: Epoch(0),
-            expiry: self.query.expiry,
-            attestations: if holds_lease {
-                self.query.attestations.clone()
-            } else {
-                Vec::new()
-            },
-            selection: if is_renewal {
-                Selection::All
-            } else {
-                Selection::Nothing
-            },
-            contact_grants: (0..CONTACT_COUNT).map(GrantIndex).collect(),
-        };
-        let sync = Sync {
-            kind: SyncKind::Scheduled,
-            site_version: self
-                .query
-                .site_version
-                .filter(|_| holds_lease)
-                .unwrap_or_default(),
-            lease: Some(lease),
-            proofs,
-            ..Sync::default()
-        };
-        self.sessions[robot_number].encode_request(cookie, &SessionRequest::Sync(sync))
-    }
-}
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pacing {
-    /// A request follows each reply, which saturates the server.
+    /// A renewal follows each reply, which saturates the server.
     ClosedLoop,
-    /// Each robot renews at the default interval, whatever the server does. It also sends the sync between
-    /// two renewals, and with every fourth renewal the empty one that its other gateway would get.
+    /// Each robot sends all that a full robot would, whatever the server does.
     OpenLoop,
 }
 
 /// The robots of one thread, which share one socket.
 pub struct Generator {
     socket: UdpSocket,
-    /// Distinguishes this generator's robot IDs from those of the others.
-    first_robot_number: usize,
+    first_robot: usize,
     robots: Vec<RobotState>,
-    /// The indexes of the robots that may have an outstanding request, oldest first.
+    /// The indexes of the robots that may have an outstanding renewal, oldest first.
     outstanding: VecDeque<usize>,
     measurement: Measurement,
-    /// The key proofs, from a period after their due time to their delivery.
+    /// The key proofs. A refresh counts from one period after its due time, and an answer from the due
+    /// time of its request. One generator can send a proof and another receive it.
     pub proof_measurement: Measurement,
+    /// Later proofs would still wait for their recipient's sync at the end of the run.
+    proof_end: WallTime,
 }
 
 #[derive(Clone, Copy, Default)]
 struct RobotState {
-    cookie: Cookie,
+    cookies: [Cookie; SERVER_COUNT_MAX],
     due_time: Option<WallTime>,
     fragment_count: u8,
+    set_sequence: u32,
 }
 
 /// Runs each generator on its own thread against `targets` in rotation, and merges the results.
@@ -163,45 +100,36 @@ pub fn run_generators(
     })
 }
 
-/// Creates generators with at least `robot_count` robots in total, whose first requests obtain their
-/// cookies and give the gateway their addresses.
-pub fn create_generators(
-    generator_count: u32,
-    robot_count: u32,
-    targets: &[Target],
-) -> Result<Vec<Generator>> {
-    let share = robot_count.div_ceil(generator_count);
-    anyhow::ensure!(
-        (1..=ROBOT_COUNT_MAX).contains(&share),
-        "{share} robots for each generator, expected 1 to {ROBOT_COUNT_MAX}"
+/// Creates `generator_count` generators for each of `targets`, whose equal `robot_count` must be a multiple of
+/// that. Their first requests obtain their cookies and give the gateways their addresses.
+pub fn create_generators(generator_count: usize, targets: &[Target]) -> Result<Vec<Generator>> {
+    let robot_count = targets[0].robot_count;
+    ensure!(
+        (2..=ROBOT_COUNT_MAX).contains(&robot_count),
+        "{robot_count} robots for each site, expected 2 to {ROBOT_COUNT_MAX}"
     );
-    let create_generator =
-        |index| Generator::new(index / targets.len() * share as usize, share as usize);
-    let mut generators = (0..generator_count as usize)
-        .map(create_generator)
+    let share = robot_count / generator_count;
+    let mut generators = (0..generator_count * targets.len())
+        .map(|index| Generator::new(index / targets.len() * share, share))
         .collect::<Result<Vec<_>>>()?;
     run_generators(&mut generators, targets, |generator, target| {
-        generator.send_requests(
-            target,
-            Pacing::ClosedLoop,
-            WallTime::MAX,
-            2 * share as usize,
-        )
+        generator.send_requests(target, Pacing::ClosedLoop, WallTime::MAX, 2 * share)
     })?;
     Ok(generators)
 }
 
 impl Generator {
-    fn new(first_robot_number: usize, robot_count: usize) -> Result<Self> {
+    fn new(first_robot: usize, robot_count: usize) -> Result<Self> {
         let socket = bind_sockets((Ipv4Addr::UNSPECIFIED, 0).into(), 1)?.remove(0);
         socket2::SockRef::from(&socket).bind_device(Some(b"lo"))?;
         Ok(Self {
             socket,
-            first_robot_number,
+            first_robot,
             robots: vec![RobotState::default(); robot_count],
             outstanding: VecDeque::new(),
             measurement: Measurement::default(),
             proof_measurement: Measurement::default(),
+            proof_end: WallTime::ZERO,
         })
     }
 
@@ -211,10 +139,12 @@ impl Generator {
         pacing: Pacing,
         duration: Duration,
     ) -> Result<Measurement> {
-        self.send_requests(target, pacing, read_wall_time() + duration, usize::MAX)
+        let end = read_wall_time() + duration;
+        self.proof_end = end - SYNC_PERIOD_MAX - RENEWAL_BUDGET;
+        self.send_requests(target, pacing, end, usize::MAX)
     }
 
-    /// Sends the requests that are due before `end`, at most `count_max`, and waits for the replies.
+    /// Sends the scheduled syncs that are due before `end`, at most `count_max`, and waits for the renewals.
     fn send_requests(
         &mut self,
         target: &Target,
@@ -222,10 +152,7 @@ impl Generator {
         end: WallTime,
         count_max: usize,
     ) -> Result<Measurement> {
-        let (start, interval_us) = (
-            read_wall_time(),
-            Timing::default().get_renewal_interval().as_micros() as usize,
-        );
+        let (start, robot_count) = (read_wall_time(), self.robots.len());
         let mut receiver = BatchSocket::new(self.socket.try_clone()?, &UdpConfig::default());
         let mut sent_count = 0;
         loop {
@@ -242,10 +169,7 @@ impl Generator {
             for _ in 0..WINDOW_SIZE {
                 let due_time = match pacing {
                     Pacing::OpenLoop => {
-                        start
-                            + Duration::from_micros(
-                                (sent_count * interval_us / self.robots.len()) as u64,
-                            )
+                        start + SYNC_PERIOD_MAX.mul_f64(sent_count as f64 / robot_count as f64)
                     }
                     Pacing::ClosedLoop if self.outstanding.len() < WINDOW_SIZE => now,
                     Pacing::ClosedLoop => break,
@@ -257,144 +181,240 @@ impl Generator {
                 if is_finished || due_time > now {
                     break;
                 }
-                let (round, index) = (
-                    sent_count / self.robots.len(),
-                    sent_count % self.robots.len(),
-                );
-                self.send_request(target, index, due_time)?;
-                if matches!(pacing, Pacing::OpenLoop) {
-                    let other_index = (index + self.robots.len() / 2) % self.robots.len();
-                    self.send_sync(target, other_index, INTERMEDIATE_FLAG, due_time)?;
-                    if (round + index).is_multiple_of(4) {
-                        let session = &target.sessions[self.first_robot_number + index];
-                        let request = SessionRequest::Sync(Sync::default());
-                        self.send_datagram(
-                            target,
-                            index,
-                            &session.encode_request(self.robots[index].cookie, &request),
-                        )?;
+                let (round, index) = (sent_count / robot_count, sent_count % robot_count);
+                // Robots with each primary, with and without downloads, are in every phase.
+                let sync_number = round + index / (3 * target.servers.len());
+                let is_renewal = pacing == Pacing::ClosedLoop || sync_number.is_multiple_of(2);
+                let has_report = sync_number.is_multiple_of(STATUS_SYNC_COUNT);
+                self.send_scheduled_sync(target, index, due_time, is_renewal, has_report)?;
+                match pacing {
+                    Pacing::OpenLoop => {
+                        self.send_other_datagrams(target, index, due_time, sync_number)?
                     }
+                    Pacing::ClosedLoop => self.send_idle_syncs(target, index)?,
                 }
                 sent_count += 1;
             }
-            while self.receive_replies(&mut receiver)? {}
+            while self.receive_replies(target, &mut receiver)? {}
         }
     }
 
-    fn send_request(&mut self, target: &Target, index: usize, due_time: WallTime) -> Result<()> {
-        let robot = &mut self.robots[index];
-        (robot.due_time, robot.fragment_count) = (Some(due_time), 0);
-        self.outstanding.push_back(index);
-        self.measurement.due_count += 1;
-        self.send_sync(target, index, 0, due_time)
+    fn send_scheduled_sync(
+        &mut self,
+        target: &Target,
+        index: usize,
+        due_time: WallTime,
+        is_renewal: bool,
+        has_report: bool,
+    ) -> Result<()> {
+        let robot = self.first_robot + index;
+        if is_renewal {
+            let state = &mut self.robots[index];
+            (state.due_time, state.fragment_count) = (Some(due_time), 0);
+            self.outstanding.push_back(index);
+            self.measurement.due_count += 1;
+        }
+        let mut sync = target.create_scheduled_sync(robot, is_renewal, due_time);
+        sync.report = has_report.then(create_status_report);
+        let proofs = target
+            .contacts
+            .map(|_| target.create_refreshes(robot, due_time))
+            .unwrap_or_default();
+        let stamp = self.count_proofs(due_time, proofs.len());
+        self.send_sync(target, index, sync, stamp, proofs)
+    }
+
+    /// Sends what accompanies the scheduled sync with `sync_number`.
+    fn send_other_datagrams(
+        &mut self,
+        target: &Target,
+        index: usize,
+        due_time: WallTime,
+        sync_number: usize,
+    ) -> Result<()> {
+        // Another robot sends it, whose session is not in the gateway's CPU cache.
+        let index = (index + self.robots.len() / 2) % self.robots.len();
+        let robot = self.first_robot + index;
+        if sync_number.is_multiple_of(IDLE_SYNC_COUNT) {
+            self.send_idle_syncs(target, index)?;
+            // A lone gateway gets the one that its partner's robots would send.
+            if target.servers.len() == 1 {
+                self.send_datagram(
+                    target,
+                    index,
+                    0,
+                    &SessionRequest::Sync(target.create_sync(SyncKind::Extra)),
+                )?;
+            }
+        }
+        let Some(contacts) = target.contacts else {
+            return Ok(());
+        };
+        for number in 0..contacts.count_requests(sync_number) {
+            let request =
+                target.create_request(robot, due_time.0 as usize % 1_000_000_007 + number);
+            let stamp = self.count_proofs(due_time, 1);
+            self.send_sync(
+                target,
+                index,
+                target.create_sync(SyncKind::Extra),
+                stamp,
+                vec![request],
+            )?;
+        }
+        if sync_number.is_multiple_of(CONTACT_REPORT_SYNC_COUNT) {
+            let request = SessionRequest::Contacts(create_contact_report(robot, due_time));
+            (0..target.servers.len())
+                .try_for_each(|server| self.send_datagram(target, index, server, &request))?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the sessions with the gateways other than the primary.
+    fn send_idle_syncs(&self, target: &Target, index: usize) -> Result<()> {
+        let primary = target.get_primary(self.first_robot + index);
+        let request = SessionRequest::Sync(target.create_sync(SyncKind::Extra));
+        let mut servers = (0..target.servers.len()).filter(|&server| server != primary);
+        servers.try_for_each(|server| self.send_datagram(target, index, server, &request))
+    }
+
+    /// Returns the stamp for `proof_count` proofs, and counts them if they are measured.
+    fn count_proofs(&mut self, due_time: WallTime, proof_count: usize) -> ProofStamp {
+        let is_measured = due_time < self.proof_end;
+        self.proof_measurement.due_count += proof_count as u64 * u64::from(is_measured);
+        create_stamp(due_time, is_measured)
     }
 
     fn send_sync(
         &mut self,
         target: &Target,
         index: usize,
-        flags: u32,
-        due_time: WallTime,
+        mut sync: Sync,
+        stamp: ProofStamp,
+        proofs: Vec<ProofItem>,
     ) -> Result<()> {
-        let robot_number = self.first_robot_number + index;
-        let sessions = &target.sessions[self.first_robot_number..][..self.robots.len()];
-        let proofs = target
-            .has_key_proofs
-            .then(|| create_proof_set(sessions, index, due_time));
-        self.proof_measurement.due_count += u64::from(target.has_key_proofs);
-        let datagram = target.encode_request(
-            index as u32 | flags,
-            self.robots[index].cookie,
-            robot_number,
-            proofs,
-        );
-        self.send_datagram(target, index, &datagram)
+        let robot = self.first_robot + index;
+        if !proofs.is_empty() {
+            let (sequence, time_ms) = (
+                &mut self.robots[index].set_sequence,
+                (read_wall_time().0 / 1000) as u32,
+            );
+            *sequence = time_ms.max(sequence.wrapping_add(1));
+            sync.proofs = Some(target.create_proof_set(robot, *sequence, stamp, proofs));
+        }
+        self.send_datagram(
+            target,
+            index,
+            target.get_primary(robot),
+            &SessionRequest::Sync(sync),
+        )
     }
 
-    fn send_datagram(&self, target: &Target, index: usize, datagram: &[u8]) -> Result<()> {
-        let source = in_addr {
-            s_addr: (FIRST_SOURCE.to_bits() + index as u32).to_be(),
-        };
-        let packet_info = in_pktinfo {
-            ipi_ifindex: 0,
-            ipi_spec_dst: source,
-            ipi_addr: source,
-        };
-        let (descriptor, destination) = (
-            self.socket.as_raw_fd(),
-            SockaddrStorage::from(target.address),
-        );
+    fn send_datagram(
+        &self,
+        target: &Target,
+        index: usize,
+        server_index: usize,
+        request: &SessionRequest,
+    ) -> Result<()> {
+        let (robot, server) = (self.first_robot + index, &target.servers[server_index]);
+        let datagram = server.sessions[robot]
+            .encode_request(self.robots[index].cookies[server_index], request);
+        let source =
+            PacketInfo::new(Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + robot as u32).into());
         sendmsg(
-            descriptor,
-            &[IoSlice::new(datagram)],
-            &[ControlMessage::Ipv4PacketInfo(&packet_info)],
+            self.socket.as_raw_fd(),
+            &[IoSlice::new(&datagram)],
+            &[source.as_control_message()],
             MsgFlags::empty(),
-            Some(&destination),
+            Some(&SockaddrStorage::from(server.address)),
         )?;
         Ok(())
     }
 
     /// Processes one batch, and returns whether it had any datagram.
-    fn receive_replies(&mut self, receiver: &mut BatchSocket) -> Result<bool> {
+    fn receive_replies(&mut self, target: &Target, receiver: &mut BatchSocket) -> Result<bool> {
         let initial_count = self.measurement.datagram_count;
         let datagrams = receiver.receive_batch()?;
         let now = read_wall_time();
-        for (_, datagram) in datagrams {
+        for (address, datagram) in datagrams {
             self.measurement.datagram_count += 1;
-            let (request_id, message) = match DatagramType::read(datagram) {
-                Some(DatagramType::SessionReply) => {
-                    let SessionReply::Delivery(mut delivery) = decode_unverified_reply(datagram)?
-                    else {
-                        continue;
-                    };
-                    iter_delays(&delivery, now)
-                        .for_each(|delay| self.proof_measurement.record_latency(delay));
-                    match delivery.items.pop() {
-                        Some(DeliveryItem::Summary(summary)) => {
-                            (summary.request_id, Some(GatewayMessage::Summary(summary)))
-                        }
-                        Some(DeliveryItem::Refusal(refusal)) => {
-                            (refusal.request_id, Some(GatewayMessage::Refusal(refusal)))
-                        }
-                        _ => continue,
-                    }
-                }
-                // Decoding a fragment would copy its payload.
-                Some(DatagramType::Fragment) => (
-                    u32::from_le_bytes(datagram[REQUEST_ID_RANGE].try_into()?),
-                    None,
-                ),
-                _ => {
-                    let message = GatewayMessage::decode(datagram)?;
-                    (message.get_request_id(), Some(message))
-                }
-            };
-            let Some(robot) = self.robots.get_mut(request_id as usize) else {
+            let Some(IpAddr::V4(ip)) = address.local_ip else {
                 continue;
             };
-            match message {
-                None | Some(GatewayMessage::Fragment(_)) => {
-                    robot.fragment_count = robot.fragment_count.saturating_add(1)
-                }
-                Some(GatewayMessage::Summary(summary)) => {
-                    if let Some(due_time) = robot
-                        .due_time
-                        .take()
-                        .filter(|_| robot.fragment_count == summary.fragment_count)
-                    {
-                        let issue_time = summary.expiry - Timing::default().get_lease_duration();
-                        self.measurement.record_latency(
-                            now.saturating_duration_since(due_time.min(issue_time)),
-                        );
+            let index = (ip.to_bits().wrapping_sub(FIRST_SOURCE.to_bits()) as usize)
+                .wrapping_sub(self.first_robot);
+            let Some(robot) = self.robots.get_mut(index) else {
+                continue;
+            };
+            match DatagramType::read(datagram) {
+                Some(DatagramType::SessionReply) => {
+                    if let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)? {
+                        delivery
+                            .items
+                            .into_iter()
+                            .try_for_each(|item| self.handle_item(target, index, now, item))?;
                     }
                 }
-                Some(GatewayMessage::Cookie(reply)) => {
-                    robot.cookie = reply.cookie;
-                    robot.due_time.take_if(|_| !reply.is_request_served);
+                Some(DatagramType::Fragment) => {
+                    robot.fragment_count = robot.fragment_count.saturating_add(1)
                 }
-                Some(_) => robot.due_time = None,
+                _ => {
+                    let mut servers = target.servers.iter();
+                    if let GatewayMessage::Cookie(reply) = GatewayMessage::decode(datagram)?
+                        && let Some(server) =
+                            servers.position(|server| server.address == address.remote)
+                    {
+                        robot.cookies[server] = reply.cookie;
+                        robot.due_time.take_if(|_| !reply.is_request_served);
+                    }
+                }
             }
         }
         Ok(self.measurement.datagram_count > initial_count)
+    }
+
+    fn handle_item(
+        &mut self,
+        target: &Target,
+        index: usize,
+        now: WallTime,
+        item: DeliveryItem,
+    ) -> Result<()> {
+        let robot = &mut self.robots[index];
+        match item {
+            DeliveryItem::Summary(summary) if summary.request_id == RENEWAL_REQUEST_ID => {
+                if let Some(due_time) = robot.due_time.take()
+                    && robot.fragment_count == summary.fragment_count
+                {
+                    let issue_time = summary.expiry - Timing::default().get_lease_duration();
+                    self.measurement
+                        .record_latency(now.saturating_duration_since(due_time.min(issue_time)));
+                }
+            }
+            DeliveryItem::Refusal(refusal) if refusal.request_id == RENEWAL_REQUEST_ID => {
+                robot.due_time = None
+            }
+            DeliveryItem::Proof(DeliveredProof {
+                peer, stamp, proof, ..
+            }) => {
+                if proof.kind == ProofKind::Request {
+                    let answers = vec![create_proof(peer, ProofKind::Answer)];
+                    self.send_sync(
+                        target,
+                        index,
+                        target.create_sync(SyncKind::Extra),
+                        stamp,
+                        answers,
+                    )?;
+                } else if let Some(age) = compute_stamp_age(stamp, now) {
+                    let allowance = SYNC_PERIOD_MAX * u32::from(proof.kind == ProofKind::Refresh);
+                    self.proof_measurement
+                        .record_latency(age.saturating_sub(allowance));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
     }
 }

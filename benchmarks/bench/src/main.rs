@@ -8,13 +8,14 @@ mod cores;
 mod deployment;
 mod etcd;
 mod generator;
-mod key_proofs;
+
 mod measurement;
 mod sample;
 mod session;
 mod storage;
 mod suites;
 mod throughput;
+mod traffic;
 
 use clap::Parser;
 

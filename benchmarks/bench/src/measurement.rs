@@ -33,6 +33,14 @@ impl Measurement {
         self.latencies_us.len()
     }
 
+    /// Computes the share of what was due that took at most [`RENEWAL_BUDGET`].
+    pub fn compute_timely_share(&self) -> f64 {
+        let timely_count = self
+            .latencies_us
+            .count_between(0, RENEWAL_BUDGET.as_micros() as u64);
+        timely_count as f64 / self.due_count.max(1) as f64
+    }
+
     pub fn compute_p99_ms(&self) -> f64 {
         let quantile = 0.99 * self.due_count as f64 / self.get_completed_count() as f64;
         if quantile <= 1.0 {
@@ -57,7 +65,7 @@ impl std::iter::Sum for Measurement {
 /// The options that the qlease and etcd capacity searches share.
 #[derive(clap::Args)]
 pub struct CapacitySearch {
-    /// Fleet sizes to try, in ascending order. The search stops at the first with p99 over 300 ms
+    /// Fleet sizes to try, in this order. The capacity is the last before the first with p99 over 300 ms
     #[arg(long, required = true, value_delimiter = ',')]
     pub robot_counts: Vec<u32>,
     /// Cores that all servers share
@@ -74,14 +82,13 @@ impl CapacitySearch {
         &self,
         mut measure_p99_ms: impl FnMut(u32, Duration) -> Result<f64>,
     ) -> Result<()> {
-        let mut capacity = 0;
+        let (mut capacity, mut has_failed) = (0, false);
         for &robot_count in &self.robot_counts {
-            if measure_p99_ms(robot_count, Duration::from_secs(self.duration_s))?
-                >= RENEWAL_BUDGET.as_millis() as f64
-            {
-                break;
+            let p99_ms = measure_p99_ms(robot_count, Duration::from_secs(self.duration_s))?;
+            has_failed |= p99_ms >= RENEWAL_BUDGET.as_millis() as f64;
+            if !has_failed {
+                capacity = robot_count;
             }
-            capacity = robot_count;
         }
         anyhow::ensure!(
             capacity > 0,

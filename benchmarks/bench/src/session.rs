@@ -18,7 +18,7 @@ const HELLO_COUNT_MAX: usize = 50;
 
 pub struct RobotSession {
     pub grant_index: GrantIndex,
-    key: SessionKey,
+    pub key: SessionKey,
     destination: Destination,
 }
 

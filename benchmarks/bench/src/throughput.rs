@@ -10,8 +10,9 @@ use qlease_config::UdpConfig;
 use crate::bare_server::run_bare_server;
 use crate::cores::{pin_process, read_cpu_time, reserve_cores};
 use crate::deployment::{Deployment, DeploymentArguments, Workload};
-use crate::generator::{Pacing, Target, create_generators, run_generators};
+use crate::generator::{Pacing, create_generators, run_generators};
 use crate::sample::RobotSample;
+use crate::traffic::Target;
 
 /// Robots for each gateway thread, each with one session and one address: enough that none reaches
 /// its rate limit.
@@ -54,18 +55,15 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     };
     let grant_count =
         (GRANT_COUNT_PER_THREAD * cores.len() as u32).next_multiple_of(arguments.generator_count);
-    let deployment = Deployment::start(&arguments.deployment, 1, grant_count, udp)?;
+    let deployment = Deployment::start(&arguments.deployment, 1, 1, grant_count, udp)?;
     let sample = RobotSample::start(&deployment)?;
     let pid = deployment.get_pid(Node::Gateway { site: 0, index: 0 })?;
     pin_process(pid, &cores)?;
     let duration = Duration::from_secs(arguments.duration_s);
     for _ in 0..arguments.round_count {
-        let target = deployment.fetch_target(0)?;
-        let mut generators = create_generators(
-            arguments.generator_count,
-            target.sessions.len() as u32,
-            slice::from_ref(&target),
-        )?;
+        let target = deployment.fetch_target(0, grant_count as usize)?;
+        let mut generators =
+            create_generators(arguments.generator_count as usize, slice::from_ref(&target))?;
         let mut saturate_server = |target: &Target| {
             run_generators(
                 &mut generators,
@@ -81,17 +79,21 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
             sample.take_measurement()?,
         );
         // After a new hash chain, the reply to `target` would be a whole certificate.
-        let bare = run_bare_server(&deployment.fetch_target(0)?, &cores, saturate_server)?;
+        let bare = run_bare_server(
+            &deployment.fetch_target(0, grant_count as usize)?,
+            &cores,
+            saturate_server,
+        )?;
 
         let [gateway_count, bare_count, verified_count] =
             [&gateway, &bare, &verified].map(|part| part.get_completed_count());
         println!(
-            "gateway_per_s={} bare_per_s={} ratio={:.2} datagrams={:.1} cores={:.2} failed={} verified={verified_count} verified_p99_ms={:.0}",
+            "gateway_per_s={} bare_per_s={} ratio={:.2} datagrams={:.1} cpu_us={:.1} failed={} verified={verified_count} verified_p99_ms={:.0}",
             gateway_count / arguments.duration_s,
             bare_count / arguments.duration_s,
             gateway_count as f64 / bare_count as f64,
             gateway.datagram_count as f64 / gateway_count as f64,
-            cpu_time.div_duration_f64(duration),
+            cpu_time.as_micros() as f64 / gateway_count as f64,
             gateway.due_count.saturating_sub(gateway_count),
             verified.compute_p99_ms(),
         );
