@@ -27,8 +27,11 @@ A Byzantine proposer can thus move a decision's time by 1 s, or further into the
 
 The first design kept only the monotonic time. If a common time source puts all clocks a year ahead for one block, that time stays in the future for
 a year, and every join token is expired. Letting the time return would break each reader that relies on the order. So an entry has both: the log time for
-order and searches, and the block's own reading for expiry. Searches by time remain wrong for decisions made while the log time is in the future. No
-replica can tell a common forward step from the correction of clocks that were slow.
+order, and the block's own reading for expiry. No replica can tell a common forward step from the correction of clocks that were slow.
+
+Dating decisions by the log time was [wrong for as long as it stayed in the future](bugs/log-time-stays-in-the-future.md). A decision now has its own reading
+if that is over 2 s behind the log time, which two lying proposers cannot cause. Searches scan every row, so they need no order. Contact lists need
+a sequence before which nothing is in the period, and find it by bisecting the log times.
 
 ## Encoding
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from .harness import Cluster, OffsetClock, Sandbox, expect_known_bug, wait_until
+from .harness import Cluster, OffsetClock, Sandbox, wait_until
 from .harness.contacts import format_time, list_contact_ids, read_exposure
 
 
@@ -64,7 +64,7 @@ def test_period_includes_exactly_the_later_moves(site: Cluster) -> None:
     assert exposure["uncovered_robots"] == ["later", "revoked", "suspect"]
 
 
-def test_decision_after_corrected_clocks_has_its_true_time(sandbox: Sandbox) -> None:
+def test_decisions_after_corrected_clocks_have_their_true_times(sandbox: Sandbox) -> None:
     cluster, clock = Cluster(sandbox), OffsetClock(sandbox, 86400)
     for replica in cluster.replicas:
         replica.environment |= clock.environment
@@ -75,5 +75,15 @@ def test_decision_after_corrected_clocks_has_its_true_time(sandbox: Sandbox) -> 
     cluster.start_replicas()
     cluster.create_site("south")
     decisions = cluster.read_json("audit list --until", format_time(60))
-    with expect_known_bug("log-time-stays-in-the-future"):
-        assert [decision["entries"][0]["target"] for decision in decisions] == ["south"]
+    assert [decision["entries"][0]["target"] for decision in decisions] == ["south"]
+
+    cluster.import_robots(["suspect", "retired-1", "retired-2", "moved-1", "moved-2"])
+    instants = []
+    for index in 1, 2:
+        instants.append(format_time())
+        cluster.submit_change(f"robot retire retired-{index}")
+        cluster.submit_change(f"robot move moved-{index} --to-site south --to-zone dock")
+    decisions = cluster.read_json("audit list --until 0s --since", instants[1])
+    assert sorted(entry["entries"][0]["target"] for entry in decisions) == ["moved-2", "retired-2"]
+    exposure = read_exposure(cluster, "suspect", "--since", instants[1])
+    assert exposure["uncovered_robots"] == ["moved-2", "retired-2", "suspect"]

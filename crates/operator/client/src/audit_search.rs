@@ -92,9 +92,21 @@ impl Client {
         let Some(&sequence) = matches.sequences.first() else {
             return Ok(0);
         };
-        // Only block times are in order.
-        let entry = self.read_log_entry(sequence).await?;
-        Ok(entry.record.time.map_or(0, |_| sequence))
+        // Only log times are in order. The first probe ends the search unless the clocks have stepped back.
+        let (mut candidates, mut probe, mut result) = (1..=sequence, sequence, 0);
+        while !candidates.is_empty() {
+            let (first, last) = candidates.into_inner();
+            let entry = self.find_log_entry(probe).await?;
+            candidates = match entry.and_then(|entry| entry.record.time) {
+                Some(block_time) if block_time.log_time >= time => first..=probe - 1,
+                block_time => {
+                    result = block_time.map_or(0, |_| probe);
+                    probe + 1..=last
+                }
+            };
+            probe = candidates.start().midpoint(*candidates.end());
+        }
+        Ok(result)
     }
 }
 

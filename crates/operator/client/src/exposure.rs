@@ -2,7 +2,7 @@
 //!
 //! The result is advisory: a Byzantine gateway can omit or invent contacts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -230,15 +230,15 @@ impl Client {
         let cursors = Vec::from_iter(robots.map(|(id, record)| (id, record.last_sequence)));
         let mut sequences = BTreeMap::new();
         let walk = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
-            let is_in_period = entry.get_time() >= since;
             let is_retirement = matches!(
                 change.action,
                 RobotAction::Retire | RobotAction::RetireInactive { .. }
             );
-            if is_in_period && is_retirement {
+            if is_retirement && entry.get_time() >= since {
                 sequences.insert(change.robot_id.clone(), entry.record.sequence);
             }
-            ControlFlow::<(), _>::Continue(is_in_period && !is_retirement)
+            let has_earlier_changes = !is_retirement && entry.record.sequence > earlier_sequence;
+            ControlFlow::<(), _>::Continue(has_earlier_changes)
         });
         walk.await?;
         if let Some(site_id) = site_id {
@@ -287,12 +287,22 @@ impl Client {
                 break;
             }
         }
-        let mut robots = self.read_stored_details(robot_ids).await?;
-        robots.retain(|(_, details)| {
-            let mut sites = details.facts.former_sites.iter();
-            sites.any(|site| site.site_id == site_id && site.sequence > after_sequence)
+        let robots = self.read_stored_details(robot_ids).await?;
+        let moves = Vec::from_iter(robots.iter().flat_map(|(robot_id, details)| {
+            let sites = details.facts.former_sites.iter();
+            sites
+                .filter(move |site| site.site_id == site_id && site.sequence > after_sequence)
+                .map(move |site| (robot_id, site.sequence))
+        }));
+        let mut moved_ids = BTreeSet::from_iter(moves.iter().map(|(id, _)| (*id).clone()));
+        let walk = self.walk_histories(moves, usize::MAX, |entry, change, _| {
+            if entry.get_time() < since {
+                moved_ids.remove(&change.robot_id);
+            }
+            ControlFlow::<(), _>::Continue(false)
         });
-        Ok(robots.into_iter().map(|(robot_id, _)| robot_id).collect())
+        walk.await?;
+        Ok(Vec::from_iter(moved_ids))
     }
 
     /// Moves each hash in `unmatched` that is of a robot in the registry to `sensed_robots`.

@@ -55,12 +55,14 @@ impl LogEntry {
         author.map_or("", |(_, name)| name)
     }
 
-    /// Returns the log's time at this entry (R13). An entry from before rules version 5 has only its
-    /// author's clock reading, which need not be in order.
+    /// Returns the time of this entry (R13). An entry from before rules version 5 has only its
+    /// author's clock reading. Those, and times across a step of all clocks, need not be in order.
     pub fn get_time(&self) -> WallTime {
         self.record
             .time
-            .map_or(self.signed.decision.created_at, |time| time.log_time)
+            .map_or(self.signed.decision.created_at, |time| {
+                time.get_decision_time()
+            })
     }
 
     /// Checks that `record.log_hash` covers every other field. An entry that passes is authentic if

@@ -9,8 +9,8 @@ const TIME_MARKER: Height = Height(u64::MAX);
 /// When a block was proposed. Blocks have one from rules version 5 on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockTime {
-    /// The highest `clock_reading` of the log so far. It never decreases, so use it to date and
-    /// search the log.
+    /// The highest `clock_reading` of the log so far. It never decreases, so it bounds the time of
+    /// every earlier decision.
     pub log_time: WallTime,
     /// The proposer's clock reading, which the voters compared with theirs. Use it to check an expiry:
     /// after a correction of clocks that were all ahead, `log_time` stays in the future.
@@ -20,6 +20,15 @@ pub struct BlockTime {
 impl BlockTime {
     /// How far a `clock_reading` can be ahead of the clock of a replica that votes for its block.
     pub const TOLERANCE: std::time::Duration = std::time::Duration::from_secs(1);
+
+    /// Returns the time of the block's decisions. Two proposers can each be wrong by
+    /// [`Self::TOLERANCE`], so only a reading further behind `log_time` shows a step of the clocks.
+    pub fn get_decision_time(&self) -> WallTime {
+        if self.clock_reading + 2 * Self::TOLERANCE < self.log_time {
+            return self.clock_reading;
+        }
+        self.log_time
+    }
 }
 
 /// A block's height and time. Without a time it encodes as the height alone, as in earlier logs.
