@@ -28,7 +28,7 @@ These needed rules of their own, and none needs a vocabulary.
   The first attempt looked for line breaks in cells, and failed because the CSV reader trims them.
 - **Notes in qlease's own output.** A row whose cells do not fit their columns is text. A note can also read as part of a name or a label's value,
   so with a quorum each name must exist, and no value may be the robot's present one followed by words. Comparing whole rows would refuse older output.
-  Without a quorum, a row of `robot list` that ends with several words is text; a note of one word, or inside a CSV cell, is then not noticed.
+  Without a quorum, the state of three replicas serves, because names never change. With fewer, every such cell is text. Looking only for trailing words missed a note of one word.
 - **Superscripts.** Unicode normalization turns `n-1²` into the ID `n-12`.
 - **The wrong column.** `--column ID --block-unknown` would still block database keys, so a column without any robot is refused if another column has one.
   Without a quorum nothing shows that, so a column blocks nothing.
@@ -36,7 +36,7 @@ These needed rules of their own, and none needs a vocabulary.
 ## Departures from the first design
 
 - qlease's own output may have IDs without a digit even without a quorum, because its status or key hash shows that the row is a robot.
-- With a quorum, arguments are read like text, so `revoke a-1 not a-2` is refused. Without one they cannot be told from `revoke a-1 atlas a-2`, and all three words are signed.
+- If three replicas answer, arguments are read like text, so `revoke a-1 not a-2` is refused. With fewer they cannot be told from `revoke a-1 atlas a-2`, and all three words are signed.
 - A choice keeps the words that look like mistyped IDs, such as `north 0003`, so that the result still names them.
 
 ## Cost

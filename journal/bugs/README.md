@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (17)
+## Open (16)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -14,7 +14,6 @@ mechanism or the release that had it is gone.
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [An import of thousands of robots ends the leases of their site's running robots](large-import-ends-site-leases.md)
-- [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [After a long outage of a thin uplink, gateways still download several snapshots at once](long-outage-multiplies-snapshots.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
@@ -24,15 +23,14 @@ mechanism or the release that had it is gone.
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 
-## Partly fixed (5)
+## Partly fixed (4)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
-- [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (370)
+## Fixed (372)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -129,6 +127,7 @@ mechanism or the release that had it is gone.
 - [`doctor` stops warning about a removed key's join token once the name is reused](doctor-misses-token-of-replaced-key.md)
 - [The doctor passes a site whose published gateway address is dead](doctor-passes-dead-published-gateway.md)
 - [`doctor` passed gateways that were listed under the wrong site](doctor-passes-gateway-of-wrong-site.md)
+- [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A gateway's IPv6 record kept a revoked robot at full speed until its lease expired](dual-stack-gateway-defeats-removal-notice.md)
 - [An ID that two neighbours showed was trusted (K1)](duplicate-id-trusted.md)
 - [An earlier admission of one robot holds back a saved revocation of many](earlier-admission-holds-saved-revocation.md)
@@ -211,6 +210,7 @@ mechanism or the release that had it is gone.
 - [A lift rejects an admitted robot whose response is slow or overtaken](lift-rejects-delayed-response.md)
 - [A lift was reported as a slowed robot](lift-reported-as-slowed.md)
 - [A reader of the log can miss a revocation for good](log-follower-reads-older-record.md)
+- [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [A revoked robot that shows a running robot's ID is trusted](lone-impostor-is-trusted.md)
 - [A long round trip counts as an overload, and slows robots](long-round-trip-counts-as-overload.md)
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)

@@ -145,6 +145,10 @@ def test_outage_accepts_word_without_digit_only_as_argument(cluster: Cluster) ->
         Path("ids").write_text(text)
         result = cluster.run_qlease(f"robot revoke --ids-from ids {options}", check=False)
         assert (result.returncode, "No quorum confirms" in result.stderr) == (3, True), text
+    Path("ids").write_text("amr-3  active  1  north  keep\n")
+    for arguments in "amr-1 not amr-3", "--ids-from ids":
+        result = cluster.run_qlease(f"robot revoke {arguments} {options}", check=False)
+        assert (result.returncode, "No quorum confirms" in result.stderr) == (3, True), arguments
     Path("ids").write_text("amr-2\n")
     result = cluster.run_qlease(
         f"robot revoke amr-1 atlas juno --ids-from ids {options}", check=False

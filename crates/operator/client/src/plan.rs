@@ -53,7 +53,11 @@ impl Client {
                     baseline,
                     ..ChangePlan::default()
                 };
-                for robot_id in selector.list_unverified_ids(&mut plan)? {
+                let robot_ids = match plan.baseline.is_current {
+                    false => selector.list_unverified_ids(&mut plan)?,
+                    true => client.list_ids_without_quorum(selector, &mut plan).await?,
+                };
+                for robot_id in robot_ids {
                     let action = RobotAction::Revoke;
                     plan.changes.push(RobotChange { robot_id, action });
                 }

@@ -167,9 +167,6 @@ fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
         free_cells.add_names(remove_zone_count(cell));
     }
     free_cells.add_labels(labels);
-    let last_value = free_cells.labels.last().map(|(_, value)| value);
-    free_cells.has_trailing_words = (last_value.or(free_cells.names.last()))
-        .is_some_and(|text| text.contains(char::is_whitespace));
     Some((RowContent::from_cell(id, true), free_cells))
 }
 

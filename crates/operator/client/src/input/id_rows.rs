@@ -33,8 +33,6 @@ pub(crate) struct FreeCells {
     pub(crate) names: Vec<String>,
     /// The key and the value of each label.
     pub(crate) labels: Vec<(String, String)>,
-    /// Whether the line ends with a name or value that has a space, which a note may have added.
-    pub(crate) has_trailing_words: bool,
 }
 
 pub(crate) enum RowContent {
@@ -50,6 +48,10 @@ pub(crate) enum RowContent {
 pub(crate) type Column = (String, Vec<String>);
 
 impl FreeCells {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.names.is_empty() && self.labels.is_empty()
+    }
+
     pub(super) fn add_names(&mut self, cell: &str) {
         let names = cell.split([',', ';', '|', '\n']).map(str::trim);
         (self.names).extend(names.filter(|name| !name.is_empty()).map(String::from));

@@ -112,7 +112,7 @@ impl SelectorLists<'_> {
 fn list_mentions(row: &Row, is_text: bool, matches: &Matches) -> Vec<RobotId> {
     let words = row.get_words().iter().cloned();
     let is_own_row = matches!(row.content, RowContent::Robot(_));
-    if !is_text || is_own_row && !matches.is_verified && row.free_cells.has_trailing_words {
+    if !is_text || is_own_row && !matches.is_verified {
         return words.collect();
     }
     // An ID can start or end with the punctuation that a scan removes.

@@ -14,6 +14,7 @@ use super::lookup::{Lookup, UnknownIds};
 use super::notes::KnownNames;
 use super::spelling::{Matches, Search};
 use crate::input::{IdList, Row, RowContent, is_mistyped_id, read_id_list, resembles_id};
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::{
     AmbiguousList, ChangePlan, Client, ClientError, CorrectedId, InputError, RobotOperation,
     Selector, UnappliedCause, UnappliedId,
@@ -28,6 +29,8 @@ pub(super) struct SelectorLists<'a> {
     invalid_ids: Vec<UnappliedId>,
     /// Empty without a quorum, or if no row has a name.
     known_names: KnownNames,
+    /// Whether a stale state has shown that no name or label of qlease's own output has a note.
+    has_checked_cells: bool,
 }
 
 impl Client {
@@ -79,6 +82,30 @@ impl Client {
         Ok(Vec::from_iter(robots))
     }
 
+    /// Returns the IDs to revoke without a quorum. The state of f + 1 replicas is authentic but may be
+    /// stale, so it only shows whether the text is ambiguous, and removes no ID.
+    pub async fn list_ids_without_quorum(
+        &self,
+        selector: &Selector,
+        plan: &mut ChangePlan,
+    ) -> Result<Vec<RobotId>, InputError> {
+        let lookup = Lookup::new(&RobotOperation::Revoke, plan.options);
+        let ids = selector.list_ids(plan, true)?;
+        let (client, mut stale_plan) = (self.with_stale_reads(), ChangePlan::default());
+        let check = client.identify_robots(selector, lookup, &mut stale_plan);
+        match tokio::time::timeout(REVOCATION_READ_TIMEOUT, check).await {
+            Ok(Ok(_)) => Ok(ids),
+            // A list without any known robot may name only new ones.
+            Ok(Err(ClientError::Input(InputError::AmbiguousList(mut list))))
+                if list.rows.iter().any(|row| !row.ids.is_empty()) =>
+            {
+                list.is_verified = false;
+                Err(InputError::AmbiguousList(list))
+            }
+            _ => selector.list_unverified_ids(plan),
+        }
+    }
+
     async fn match_lists(
         &self,
         lists: &SelectorLists<'_>,
@@ -124,11 +151,22 @@ impl Client {
 }
 
 impl Selector {
-    /// Returns the IDs to revoke without a quorum, for which only arguments and qlease's own output
-    /// show that a word without a digit is an ID. Adds the invalid ones to `plan`.
+    /// Returns the IDs to revoke without any answer of the replicas. Only arguments and qlease's own
+    /// output show that a word without a digit is an ID. Adds the invalid ones to `plan`.
     pub fn list_unverified_ids(&self, plan: &mut ChangePlan) -> Result<Vec<RobotId>, InputError> {
+        self.list_ids(plan, false)
+    }
+
+    fn list_ids(
+        &self,
+        plan: &mut ChangePlan,
+        has_checked_cells: bool,
+    ) -> Result<Vec<RobotId>, InputError> {
         let lookup = Lookup::new(&RobotOperation::Revoke, plan.options);
-        let lists = SelectorLists::read(self)?;
+        let lists = SelectorLists {
+            has_checked_cells,
+            ..SelectorLists::read(self)?
+        };
         let matches = Matches::without_quorum(lookup);
         if lists.is_ambiguous(&matches) {
             return Err(AmbiguousList::new(&lists, &matches).into());
@@ -179,6 +217,7 @@ impl<'a> SelectorLists<'a> {
             lists,
             invalid_ids,
             known_names: KnownNames::default(),
+            has_checked_cells: false,
         })
     }
 
@@ -220,10 +259,9 @@ impl<'a> SelectorLists<'a> {
             };
             let is_understood = match &row.content {
                 RowContent::Words(words) => words.iter().all(is_id),
-                RowContent::Robot(id) => match matches.find_robot(id) {
-                    Some((_, record)) => !self.known_names.has_note(row, record),
-                    None => matches.is_verified || !row.free_cells.has_trailing_words,
-                },
+                RowContent::Robot(id) if matches.is_verified => (matches.find_robot(id))
+                    .is_none_or(|(_, record)| !self.known_names.has_note(row, record)),
+                RowContent::Robot(_) => self.has_checked_cells || row.free_cells.is_empty(),
                 RowContent::Text => false,
             };
             (row, !is_understood || hides_robot)

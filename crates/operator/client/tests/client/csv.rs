@@ -5,7 +5,7 @@ use qlease_client::{DecisionResult, DecisionSummary, EntryResult, EntrySummary, 
 use qlease_registry::{Labels, RobotStatus, is_invisible_character};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::id_lists::{list_unverified_ids, select_text};
+use crate::id_lists::{list_offered_ids, select_text};
 use crate::mock_cluster::hash_key;
 
 /// Replaces `KEY_A` and `KEY_B` with key hashes.
@@ -197,7 +197,7 @@ fn an_export_with_any_label_imports_and_selects_its_own_robots() {
             decode_text(&bytes).unwrap(),
             serde_json::to_string(&robots).unwrap(),
         ] {
-            let ids = list_unverified_ids(&select_text(&text));
+            let ids = list_offered_ids(&select_text(&text));
             assert_eq!(ids.as_deref(), Some("amr-1 amr-2"), "{text}");
         }
     }

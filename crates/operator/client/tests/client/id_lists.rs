@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use qlease_client::*;
+use qlease_core::RobotId;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -72,12 +73,35 @@ async fn plan_revocation(cluster: &MockCluster, selector: &Selector) -> Outcome 
     plan_with_options(cluster, selector, &REVOKE, PlanOptions::default()).await
 }
 
-/// Returns the IDs that a revocation without a quorum signs, or `None` for an ambiguous list.
-pub(crate) fn list_unverified_ids(selector: &Selector) -> Option<String> {
-    match selector.list_unverified_ids(&mut ChangePlan::default()) {
+/// Returns the IDs that a revocation signs if no replica answers, or `None` for an ambiguous list.
+fn list_unverified_ids(selector: &Selector) -> Option<String> {
+    join_ids(selector.list_unverified_ids(&mut ChangePlan::default()))
+}
+
+/// Returns the IDs that a revocation signs or offers if no replica answers.
+pub(crate) fn list_offered_ids(selector: &Selector) -> Option<String> {
+    join_ids(
+        match selector.list_unverified_ids(&mut ChangePlan::default()) {
+            Err(InputError::AmbiguousList(list)) => {
+                Ok(list.list_ids().into_iter().cloned().collect())
+            }
+            result => result,
+        },
+    )
+}
+
+/// Returns the IDs that a revocation signs if only f + 1 replicas answer.
+async fn list_ids_without_quorum(cluster: &MockCluster, selector: &Selector) -> Option<String> {
+    let mut plan = ChangePlan::default();
+    let ids = cluster.client.list_ids_without_quorum(selector, &mut plan);
+    join_ids(ids.await)
+}
+
+fn join_ids(result: Result<Vec<RobotId>, InputError>) -> Option<String> {
+    match result {
         Ok(ids) => Some(Vec::from_iter(ids.iter().map(|id| id.as_str())).join(" ")),
         Err(InputError::AmbiguousList(_)) => None,
-        Err(error) => panic!("{selector:?}: {error}"),
+        Err(error) => panic!("{error}"),
     }
 }
 
@@ -94,8 +118,11 @@ async fn assert_clean_result(cluster: &MockCluster, selector: &Selector) {
         assert_eq!(ids.as_deref(), Some("n-1 n-2"), "{selector:?}: {outcome:?}");
         assert_eq!(outcome.unwrap().not_applied, [], "{selector:?}");
     }
-    let ids = list_unverified_ids(selector).map(|ids| ids.to_lowercase().replace('.', ""));
-    assert_eq!(ids.as_deref(), Some("n-1 n-2"), "{selector:?}");
+    let stale_ids = list_ids_without_quorum(cluster, selector).await;
+    for ids in [stale_ids, list_offered_ids(selector)] {
+        let ids = ids.map(|ids| ids.to_lowercase().replace('.', ""));
+        assert_eq!(ids.as_deref(), Some("n-1 n-2"), "{selector:?}");
+    }
 }
 
 #[tokio::test]
@@ -229,6 +256,8 @@ async fn table_selects_only_its_named_column() {
 
 /// Asserts that `selector` signs nothing, quotes `expected_text` and offers n-3.
 async fn assert_ambiguous(cluster: &MockCluster, selector: &Selector, expected_text: &str) {
+    let stale_ids = list_ids_without_quorum(cluster, selector).await;
+    assert_eq!(stale_ids, None, "{selector:?}");
     for operation in [REVOKE, create_admission()] {
         for options in [PlanOptions::default(), BLOCK] {
             let outcome = plan_with_options(cluster, selector, &operation, options).await;
@@ -307,6 +336,12 @@ async fn any_other_text_selects_nothing_and_is_quoted() {
         ),
         ("n-1 active 3 days ago, n-3", "days"),
         ("n-3  active  1  north  dock  keep", "keep"),
+        ("n-3  active  1  north  dock, keep", "keep"),
+        ("n-3  active  1  north  keep", "keep"),
+        (
+            &format!("id,zones,key_hash\nn-3,dock (keep),{}", "7".repeat(64)),
+            "keep",
+        ),
         ("n-3  active  1  north  dock <- keep", "keep"),
         ("n-3  active  1  north  dock  a=b  keep", "keep"),
         (&format!("n-3,north,dock,{},,keep", "7".repeat(64)), "keep"),
@@ -409,6 +444,7 @@ async fn horizontal_rule_that_is_a_robot_is_offered() {
     for selector in [select_text("-\nn-1"), select_column("id\n\"-\"\nn-1", "id")] {
         let list = plan_revocation(&cluster, &selector).await.unwrap_err();
         assert!(list.to_string().contains("you mean: - n-1"), "{list}");
+        assert_eq!(list_ids_without_quorum(&cluster, &selector).await, None);
     }
 }
 
@@ -509,7 +545,12 @@ async fn word_without_a_digit_is_an_id_only_if_enrolled_or_an_argument() {
         (select_text("atlas\nn-1"), Some("atlas n-1"), None),
         (select_text("atlas\nKeep these\nBoreas"), None, None),
         (select_text("ghost\n"), None, None),
-        (select_text(own_output), Some("atlas"), Some("atlas")),
+        (select_text(own_output), Some("atlas"), None),
+        (
+            select_text("atlas  active  1"),
+            Some("atlas"),
+            Some("atlas"),
+        ),
         (
             select_arguments("atlas n-1"),
             Some("atlas n-1"),
@@ -534,6 +575,20 @@ async fn word_without_a_digit_is_an_id_only_if_enrolled_or_an_argument() {
             expected_unverified,
             "{selector:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn stale_state_refuses_text_but_no_robot_that_it_lacks() {
+    let cluster = start_fleet().await;
+    for (selector, expected_ids) in [
+        (select_arguments("n-1 not n-2"), None),
+        (select_arguments("ghost spare"), Some("ghost spare")),
+        (select_arguments("n-1 n-99"), Some("n-1 n-99")),
+        (select_text("atlas  active  1  north"), Some("atlas")),
+    ] {
+        let ids = list_ids_without_quorum(&cluster, &selector).await;
+        assert_eq!(ids.as_deref(), expected_ids, "{selector:?}");
     }
 }
 
