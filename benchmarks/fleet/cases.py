@@ -11,6 +11,7 @@ from typing import Any
 REPOSITORY = Path(__file__).parents[2]
 DEFINITIONS = tomllib.loads(Path(__file__).with_name("cases.toml").read_text())
 REFERENCE_NAMES, FIELD_NAMES = DEFINITIONS.pop("targets"), DEFINITIONS.pop("field_targets")
+RADIO_NAMES = DEFINITIONS.pop("radio_targets")
 
 Report = dict[str, Any]
 

@@ -7,9 +7,18 @@ has a safety violation or misses a target.
 
 import argparse
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cases import FIELD_NAMES, REFERENCE_NAMES, Case, get_figure, resolve_case, run_case
+from cases import (
+    FIELD_NAMES,
+    RADIO_NAMES,
+    REFERENCE_NAMES,
+    Case,
+    get_figure,
+    resolve_case,
+    run_case,
+)
 
 
 def check_case(case: Case, seed: int, program: Path, output_directory: Path) -> bool:
@@ -32,18 +41,21 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", help="names joined by +; default: every target")
     parser.add_argument("--field", action="store_true", help="default to the field scenarios")
+    parser.add_argument("--radio", action="store_true", help="default to the shares of the radio")
+    parser.add_argument("--jobs", type=int, default=1, help="runs at once, for virtual time")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3])
     parser.add_argument("--program", type=Path, default=Path("target/release/qlease-chaos"))
     parser.add_argument("--output-directory", type=Path, default=Path("target/fleet-reports"))
     arguments = parser.parse_args()
-    default_names = FIELD_NAMES if arguments.field else REFERENCE_NAMES
+    default_names = FIELD_NAMES * arguments.field + RADIO_NAMES * arguments.radio or REFERENCE_NAMES
     cases = [resolve_case(name) for name in arguments.cases or default_names]
-    results = [
-        check_case(case, seed, arguments.program, arguments.output_directory)
-        for seed in arguments.seeds
-        for case in cases
-    ]
-    return 0 if all(results) else 1
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        results = [
+            executor.submit(check_case, case, seed, arguments.program, arguments.output_directory)
+            for seed in arguments.seeds
+            for case in cases
+        ]
+    return 0 if all(result.result() for result in results) else 1
 
 
 if __name__ == "__main__":

@@ -52,6 +52,7 @@ pub struct Radio<T> {
     next_sequence: u64,
     queue_drop_count: u64,
     used_airtime_us: u64,
+    own_airtime_us: u64,
 }
 
 #[derive(Debug)]
@@ -83,6 +84,7 @@ impl<T: Clone> Radio<T> {
             next_sequence: 0,
             queue_drop_count: 0,
             used_airtime_us: 0,
+            own_airtime_us: 0,
         }
     }
 
@@ -156,6 +158,7 @@ impl<T: Clone> Radio<T> {
         let fraction: f64 = active_limits.map(|(_, fraction)| fraction).product();
         let airtime_us = (frame_us / fraction).round() as u64;
         self.used_airtime_us += airtime_us;
+        self.own_airtime_us += frame_us.round() as u64;
         let sent_at_us = start_us + airtime_us;
         access_point.busy_until_us = sent_at_us;
         if station.sample_loss(&config, &mut self.random) {
@@ -184,6 +187,11 @@ impl<T: Clone> Radio<T> {
     /// Returns the channel time of all frames so far, on all access points.
     pub fn get_used_airtime_us(&self) -> u64 {
         self.used_airtime_us
+    }
+
+    /// Returns that time without the part that a capacity limit gives to other users of the channel.
+    pub fn get_own_airtime_us(&self) -> u64 {
+        self.own_airtime_us
     }
 
     /// Returns how many frames were dropped at a full queue.

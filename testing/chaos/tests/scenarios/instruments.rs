@@ -49,6 +49,8 @@ fn airtime_follows_frames_bytes_and_capacity() {
             * (get_figure("radio_frames_per_robot_s") * 100.0
                 + get_figure("radio_bytes_per_robot_s") * 8.0 / 50.0);
         assert!((get_figure("airtime_us_per_robot_s") / expected_us - 1.0).abs() < 0.01);
+        let own_us = get_figure("own_airtime_us_per_robot_s");
+        assert!((own_us * slowdown / expected_us - 1.0).abs() < 0.01);
         let expected_percent = 60.0 * expected_us / 1e4;
         assert!((get_figure("busiest_access_point_percent") / expected_percent - 1.0).abs() < 0.1);
     }

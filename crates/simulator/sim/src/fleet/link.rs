@@ -110,6 +110,7 @@ impl Link {
         };
         let now_us = context.to_unix_us(now);
         let used_before_us = context.radio.get_used_airtime_us();
+        let own_before_us = context.radio.get_own_airtime_us();
         if let Transmission::Scheduled | Transmission::Lost =
             context.radio.transmit(now_us, station, length, frame)
         {
@@ -118,6 +119,8 @@ impl Link {
             context
                 .recorder
                 .add_airtime(self.site, self.access_point, airtime_us);
+            let own_airtime_us = context.radio.get_own_airtime_us() - own_before_us;
+            (context.recorder).add_count(self.site, Counter::OwnAirtimeUs, own_airtime_us);
         }
         None
     }

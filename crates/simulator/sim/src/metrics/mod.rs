@@ -56,6 +56,8 @@ pub(crate) enum Counter {
     PeerBytes,
     Frames,
     AirtimeUs,
+    /// [`Self::AirtimeUs`] without the time that `limit_radio` gives to other users.
+    OwnAirtimeUs,
     /// Checks by an eligible robot of a trusted or eligible neighbour after 500 ms of contact.
     SettledChecks,
     /// Those of [`Self::SettledChecks`] that were not trusting.

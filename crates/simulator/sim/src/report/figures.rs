@@ -29,6 +29,7 @@ pub struct Figures {
     pub peer_radio_bytes_per_robot_s: f64,
     pub radio_frames_per_robot_s: f64,
     pub airtime_us_per_robot_s: f64,
+    pub own_airtime_us_per_robot_s: f64,
     pub busiest_access_point_percent: f64,
     pub robot_cpu_us_per_s: f64,
     /// `None` if no server was observed or no renewal took place.
@@ -98,6 +99,7 @@ impl FigureSource<'_> {
             peer_radio_bytes_per_robot_s: aggregate.compute_robot_rate(Counter::PeerBytes),
             radio_frames_per_robot_s: aggregate.compute_robot_rate(Counter::Frames),
             airtime_us_per_robot_s: aggregate.compute_robot_rate(Counter::AirtimeUs),
+            own_airtime_us_per_robot_s: aggregate.compute_robot_rate(Counter::OwnAirtimeUs),
             busiest_access_point_percent: self.compute_busiest_percent(site, window),
             robot_cpu_us_per_s: aggregate.compute_robot_rate(Counter::RobotCpuNs) / 1e3,
             server_cpu_us_per_renewal: self.compute_server_cpu(site, window),
