@@ -1,6 +1,7 @@
 """A lease verifier that follows docs/protocol/leases.md and shares no code with qlease.
 
-Running it checks every vector in vectors.json. It needs Python 3.11 and `pip install dilithium-py`.
+Running it checks every vector in each vectors.json. It needs Python 3.11 and
+`pip install dilithium-py py-fn-dsa==0.2.0`.
 """
 
 import hashlib
@@ -11,10 +12,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import py_fn_dsa  # type: ignore[import-untyped]
 import tomllib
 from dilithium_py.ml_dsa import ML_DSA_44, ML_DSA_65  # type: ignore[import-untyped]
 
 SUITES = {"ml-dsa-44": ML_DSA_44, "ml-dsa-65": ML_DSA_65}
+FN_DSA_KEY_SIZE = 897
 TIME_MAX = 2**64 - 1
 
 Bundle = dict[str, Any]
@@ -124,12 +127,22 @@ def read_entry(reader: Reader) -> Entry:
     )
 
 
+def is_valid_signature(attestation_key: str, message: bytes, signature: bytes) -> bool:
+    suite, digits = attestation_key.split(":")
+    key = bytes.fromhex(digits)
+    if suite.endswith("fn-dsa-512"):
+        return bool(
+            py_fn_dsa.verify(py_fn_dsa.VerifyKey(9, key[-FN_DSA_KEY_SIZE:]), signature, message)
+        )
+    return bool(SUITES[suite].verify(key, message, signature))
+
+
 def verify_entry(entry: Entry, bundle: Bundle, cluster_and_epoch: bytes, header_hash: bytes) -> int:
     """Return the expiry of `entry` after steps 4 and 5."""
     fields = cluster_and_epoch + bytes([entry.replica]) + header_hash + entry.expiry
     message = b"qlease/attestation\0\1" + fields + (b"\1" + entry.chain if entry.chain else b"\0")
-    suite, key = bundle["replicas"][entry.replica]["attestation_key"].split(":")
-    require(SUITES[suite].verify(bytes.fromhex(key), message, entry.signature), "invalid_signature")
+    key = bundle["replicas"][entry.replica]["attestation_key"]
+    require(is_valid_signature(key, message, entry.signature), "invalid_signature")
     expiry = decode_integer(entry.expiry)
     if entry.chain is None:
         require(entry.extension is None, "invalid_chain")
@@ -210,3 +223,4 @@ def check_vectors(directory: Path) -> None:
 
 if __name__ == "__main__":
     check_vectors(Path(__file__).parent)
+    check_vectors(Path(__file__).parent / "delegated")

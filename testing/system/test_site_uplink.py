@@ -171,7 +171,7 @@ def test_feeds_use_second_address_small_mtu_and_tcp_fallback(cluster: RoutedClus
     wait_until(lambda: gateway.read_metric("qlease_gateway_epoch") == 1, "the next epoch")
     time.sleep(1)
     idle_size = idle_bytes_per_s * (time.monotonic() - start_time)
-    # One copy of the change has 31 kB, and the six attestations 16 kB.
+    # One copy of the change has 37 kB, and the six attestations 5 kB.
     rotation_size = cluster.read_received_size() - initial_size - idle_size
     assert_figure("bytes for a key rotation", rotation_size, 30_000, 70_000)
 

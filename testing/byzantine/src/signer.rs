@@ -86,11 +86,11 @@ impl Signer {
     }
 }
 
-/// Changes the challenge hash at the start of an ML-DSA signature. The result is well formed and
-/// never repeats, so only a full verification rejects it.
+/// Changes the challenge hash of an ML-DSA signature, or the nonce after the header byte of an FN-DSA
+/// one. The result is well formed and never repeats, so only a full verification rejects it.
 pub(crate) fn corrupt_signature(signature: &mut Signature, random_bytes: [u8; 16]) {
     let mut bytes = signature.as_bytes().to_vec();
-    bytes[..random_bytes.len()].copy_from_slice(&random_bytes);
+    bytes[1..=random_bytes.len()].copy_from_slice(&random_bytes);
     *signature = Signature::from_bytes(&bytes);
 }
 

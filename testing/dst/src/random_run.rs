@@ -130,7 +130,9 @@ impl Generator {
                 zones,
             },
             94 => Action::Retire,
-            95..98 => return Operation::RotateKeys,
+            95 => return Operation::RotateKeys,
+            96 => return Operation::ChangeSuite(qlease_core::SignatureSuite::MlDsa44),
+            97 => return Operation::ChangeSuite(qlease_core::SignatureSuite::Delegated),
             _ => return Operation::ReplaceReplica(self.disk_loss_replicas[0]),
         };
         Operation::ChangeRobot(self.rng.random_range(0..ROBOT_COUNT), action)

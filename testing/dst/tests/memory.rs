@@ -82,5 +82,11 @@ fn decisions_and_reconnections_leave_no_memory_behind() -> Result<()> {
 
 #[test]
 fn key_rotation_leaves_only_its_epoch_change_and_bundle_behind() -> Result<()> {
-    assert_growth([4, 12], rotate_keys, [100_000, 35_000])
+    // A replica has each delegated key in the change and in the bundle, and a gateway in the change.
+    const KEY_BYTES: i64 = 7 * 897;
+    assert_growth(
+        [4, 12],
+        rotate_keys,
+        [100_000 + 2 * KEY_BYTES, 35_000 + KEY_BYTES],
+    )
 }

@@ -81,7 +81,9 @@ class Cluster(Operator):
         program: Path = QLEASE,
         init_options: Iterable[str] = (),
         adds_administrator: bool = True,
+        suite: str | None = None,
     ) -> None:
+        self.keygen_options = [f"--suite={suite}"] if suite else []
         self.name, self.first_port, self.directory = name, first_port, sandbox.directory / name
         super().__init__(sandbox, program, self.directory / "admin/operator.toml")
         self.agent_program = program.with_name(program.name.replace("qlease", "qlease-agent"))
@@ -134,7 +136,7 @@ class Cluster(Operator):
         replica = Replica(
             self.get_log_file(name), self.program, self.directory / name, port, port + 10
         )
-        self.run_qlease("keygen replica --out-dir", replica.directory)
+        self.run_qlease("keygen replica --out-dir", replica.directory, *self.keygen_options)
         update_config(
             replica.config_file,
             id=index,
@@ -164,9 +166,9 @@ class Cluster(Operator):
         self.start_replicas()
         self.create_site(self.default_site)
 
-    def rotate_keys(self, count: int) -> None:
+    def rotate_keys(self, count: int, option: str = "") -> None:
         """A rotation is refused until the replicas have registered their next keys."""
-        command = "cluster rotate-keys"
+        command = f"cluster rotate-keys {option}".strip()
         for _ in range(count):
             wait_until(lambda: not self.submit_change(command, check=False).returncode, command, 90)
 

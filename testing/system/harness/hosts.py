@@ -37,7 +37,7 @@ class Hosts(Operator):
         replica_count: int = 7,
         gateway_hosts: Sequence[int] = (1,),
         host_count: int = 0,
-        suite: str = "ml-dsa-44",
+        suite: str = "ml-dsa-44+fn-dsa-512",
     ) -> None:
         super().__init__(sandbox, QLEASE, sandbox.directory / "fleet/operator.toml")
         self.suite, self.ansible_program = suite, "ansible-playbook"

@@ -370,6 +370,11 @@ impl SiteDirectory {
             ConfigurationChange::RotateAttestationKeys => {
                 ("rotate_attestation_keys", "cluster".into(), String::new())
             }
+            ConfigurationChange::ChangeSuite(suite) => (
+                "rotate_attestation_keys",
+                "cluster".into(),
+                format!("suite {suite}"),
+            ),
         }
     }
 }

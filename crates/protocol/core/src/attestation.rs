@@ -27,6 +27,7 @@ pub struct AttestationStatement {
 
 impl Statement for AttestationStatement {
     const DOMAIN: &'static str = "qlease/attestation";
+    const IS_DELEGATED: bool = true;
 }
 
 impl AttestationStatement {

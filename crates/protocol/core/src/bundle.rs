@@ -23,7 +23,8 @@ pub struct TrustBundle {
     pub cluster: ClusterId,
     /// The configuration epoch, 0 in a new cluster.
     pub epoch: Epoch,
-    /// The suite of all attestation keys.
+    /// The suite of the attestation keys. Under delegation, a replica that has registered no key
+    /// since the cluster switched to it has only a root key.
     pub suite: SignatureSuite,
     /// The timing parameters, equal in all epochs.
     pub timing: Timing,
@@ -39,6 +40,19 @@ pub struct ReplicaKeys {
     pub identity_key: PublicKey,
     /// Signs attestations, time and the closing of one epoch, and is then erased (R11).
     pub attestation_key: PublicKey,
+}
+
+impl ReplicaKeys {
+    /// Returns whether either key has the root key of `key`.
+    pub fn contains_key(&self, key: &PublicKey) -> bool {
+        self.identity_key.has_same_root(key) || self.attestation_key.has_same_root(key)
+    }
+
+    /// Computes the fingerprints of both root keys, by which a cluster remembers retired keys.
+    pub fn compute_root_fingerprints(&self) -> [Digest; 2] {
+        [&self.identity_key, &self.attestation_key]
+            .map(|key| key.get_root_key().compute_fingerprint())
+    }
 }
 
 /// Why a trust bundle is invalid.
@@ -67,11 +81,13 @@ impl TrustBundle {
         }
         let mut seen_keys = BTreeSet::new();
         for (replica, keys) in self.iter_replica_ids().zip(&self.replicas) {
-            if !seen_keys.insert(&keys.identity_key) || !seen_keys.insert(&keys.attestation_key) {
+            let root_keys =
+                [&keys.identity_key, &keys.attestation_key].map(PublicKey::get_root_key);
+            if !root_keys.into_iter().all(|key| seen_keys.insert(key)) {
                 return Err(BundleError::DuplicateKey(replica));
             }
             let suite = keys.attestation_key.get_suite();
-            if suite != self.suite {
+            if suite != self.suite && suite != self.suite.get_root_suite() {
                 return Err(BundleError::WrongSuite(replica, suite, self.suite));
             }
         }
@@ -86,6 +102,18 @@ impl TrustBundle {
     /// Returns 2f + 1, the number of signatures in a certificate or an acknowledgement.
     pub fn get_quorum_size(&self) -> usize {
         2 * self.replicas.len() / 3 + 1
+    }
+
+    /// Returns the size in bytes of the largest signature of an attestation.
+    pub fn get_signature_size_max(&self) -> usize {
+        let suites = self
+            .replicas
+            .iter()
+            .map(|keys| keys.attestation_key.get_suite());
+        suites
+            .map(SignatureSuite::get_signature_size)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Iterates over the replica IDs in ascending order.

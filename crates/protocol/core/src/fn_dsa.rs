@@ -66,5 +66,11 @@ mod tests {
             key.get_public_key().compute_fingerprint().to_string(),
             expected
         );
+        let key = SigningKey::from_seed(SignatureSuite::Delegated, [7; 32]);
+        let expected = "a86953a60971d8d0ab4c2fe91a6e6d4a39b597ef9cc4d05bf83467ad20acf7f5";
+        assert_eq!(
+            key.get_public_key().compute_fingerprint().to_string(),
+            expected
+        );
     }
 }

@@ -37,6 +37,7 @@ pub struct TimeStatement {
 
 impl Statement for TimeStatement {
     const DOMAIN: &'static str = "qlease/time";
+    const IS_DELEGATED: bool = true;
 }
 
 impl TimeStatement {

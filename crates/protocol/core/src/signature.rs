@@ -26,17 +26,20 @@ use crate::codec::{create_data_error, encode_into, implement_text_serde};
     BorshDeserialize,
 )]
 pub enum SignatureSuite {
-    /// ML-DSA-44 (FIPS 204).
+    /// ML-DSA-44 (FIPS 204): the suite of identity, operator and gateway keys.
     #[default]
     MlDsa44,
     /// ML-DSA-65 (FIPS 204). Gains NIST security category 3 instead of 2. Off by default because
     /// certificates are 37% larger; choose it where policy requires that category. See
     /// `journal/signature-suites.md`.
     MlDsa65,
-    /// FN-DSA-512 (Falcon). Gains signatures of 28% of the size. Off by default because FIPS 206 is
-    /// unpublished and may differ from this implementation; choose it where airtime is scarce and a
-    /// later change of all replica keys is acceptable. See `journal/signature-suites.md`.
+    /// FN-DSA-512 (Falcon) alone, which clusters of earlier releases may have. It gains nothing over
+    /// [`Self::Delegated`], and its stored closings depend on the unpublished FIPS 206.
     FnDsa512,
+    /// An ML-DSA-44 *root key*, followed by an FN-DSA-512 key that signs only the statements with
+    /// [`Statement::IS_DELEGATED`]. Their signatures have 28% of the size. See
+    /// `journal/delegated-keys.md`.
+    Delegated,
 }
 
 /// Why a public key or suite name is invalid.
@@ -55,7 +58,40 @@ pub enum KeyError {
 
 impl SignatureSuite {
     /// Every suite.
-    pub const ALL: [Self; 3] = [Self::MlDsa44, Self::MlDsa65, Self::FnDsa512];
+    pub const ALL: [Self; 4] = [
+        Self::MlDsa44,
+        Self::MlDsa65,
+        Self::FnDsa512,
+        Self::Delegated,
+    ];
+
+    /// The suite of a new cluster's attestation keys.
+    pub const CLUSTER_DEFAULT: Self = Self::Delegated;
+
+    /// Returns the suite of the statements that are not delegated.
+    pub const fn get_root_suite(self) -> Self {
+        match self {
+            Self::Delegated => Self::MlDsa44,
+            suite => suite,
+        }
+    }
+
+    /// Returns the suite of attestations and clock readings.
+    pub const fn get_attestation_suite(self) -> Self {
+        match self {
+            Self::Delegated => Self::FnDsa512,
+            suite => suite,
+        }
+    }
+
+    /// Returns the suite that signs statements of type `S`.
+    pub(crate) const fn select_suite<S: Statement>(self) -> Self {
+        if S::IS_DELEGATED {
+            self.get_attestation_suite()
+        } else {
+            self.get_root_suite()
+        }
+    }
 
     /// Returns the name used in files and on the command line.
     pub const fn get_name(self) -> &'static str {
@@ -63,6 +99,7 @@ impl SignatureSuite {
             Self::MlDsa44 => "ml-dsa-44",
             Self::MlDsa65 => "ml-dsa-65",
             Self::FnDsa512 => "fn-dsa-512",
+            Self::Delegated => "ml-dsa-44+fn-dsa-512",
         }
     }
 
@@ -72,15 +109,16 @@ impl SignatureSuite {
             Self::MlDsa44 => 1312,
             Self::MlDsa65 => 1952,
             Self::FnDsa512 => 897,
+            Self::Delegated => 1312 + 897,
         }
     }
 
-    /// Returns the size of a signature in bytes.
+    /// Returns the size in bytes of an attestation's signature.
     pub const fn get_signature_size(self) -> usize {
         match self {
             Self::MlDsa44 => 2420,
             Self::MlDsa65 => 3309,
-            Self::FnDsa512 => 666,
+            Self::FnDsa512 | Self::Delegated => 666,
         }
     }
 }
@@ -108,6 +146,9 @@ implement_text_serde!(SignatureSuite);
 pub trait Statement: BorshSerialize {
     /// Unique to the implementing type, so that a signature of one type is invalid for another.
     const DOMAIN: &'static str;
+
+    /// Whether a delegated key signs it. Only statements that expire and are never stored may be.
+    const IS_DELEGATED: bool = false;
 
     /// Returns the bytes that a signature of this statement covers.
     fn to_signed_bytes(&self) -> Vec<u8> {
@@ -175,15 +216,40 @@ impl PublicKey {
         &self.bytes
     }
 
+    /// Returns this key without its delegated key, if it has one.
+    pub fn get_root_key(&self) -> Self {
+        let suite = self.suite.get_root_suite();
+        Self {
+            suite,
+            bytes: self.get_part(suite).into(),
+        }
+    }
+
+    /// Returns whether both keys have one root key, and thus one holder.
+    pub fn has_same_root(&self, other: &Self) -> bool {
+        let suite = self.suite.get_root_suite();
+        suite == other.suite.get_root_suite() && self.get_part(suite) == other.get_part(suite)
+    }
+
+    /// Returns the bytes of the part of this key that has `suite`.
+    pub(crate) fn get_part(&self, suite: SignatureSuite) -> &[u8] {
+        let size = suite.get_public_key_size();
+        if suite == self.suite.get_root_suite() {
+            &self.bytes[..size]
+        } else {
+            &self.bytes[self.bytes.len() - size..]
+        }
+    }
+
     /// Computes the digest that identifies this key.
     pub fn compute_fingerprint(&self) -> Digest {
         Digest::compute("qlease/public-key", self)
     }
 
     /// Verifies `signature` over `statement`.
-    pub fn verify(
+    pub fn verify<S: Statement>(
         &self,
-        statement: &impl Statement,
+        statement: &S,
         signature: &Signature,
     ) -> Result<(), SignatureError> {
         #[cfg(feature = "fixtures")]
@@ -191,34 +257,38 @@ impl PublicKey {
         if let Some(expected) = self.simulate_signature(statement) {
             return (*signature == expected).then_some(()).ok_or(SignatureError);
         }
-        let is_valid = signature.0.len() == self.suite.get_signature_size()
-            && self.is_valid_signature(&statement.to_signed_bytes(), &signature.0);
+        let suite = self.suite.select_suite::<S>();
+        let key = self.get_part(suite);
+        let is_valid = signature.0.len() == suite.get_signature_size()
+            && suite.is_valid_signature(key, &statement.to_signed_bytes(), &signature.0);
         is_valid.then_some(()).ok_or(SignatureError)
     }
+}
 
+impl SignatureSuite {
     #[cfg(feature = "std")]
-    fn is_valid_signature(&self, message: &[u8], signature: &[u8]) -> bool {
+    fn is_valid_signature(self, key: &[u8], message: &[u8], signature: &[u8]) -> bool {
         use aws_lc_rs::signature::{ML_DSA_44, ML_DSA_65, UnparsedPublicKey};
 
-        let algorithm = match self.suite {
-            SignatureSuite::MlDsa44 => &ML_DSA_44,
-            SignatureSuite::MlDsa65 => &ML_DSA_65,
-            SignatureSuite::FnDsa512 => {
-                return crate::fn_dsa::is_valid_signature(&self.bytes, message, signature);
+        let algorithm = match self {
+            Self::MlDsa44 => &ML_DSA_44,
+            Self::MlDsa65 => &ML_DSA_65,
+            Self::FnDsa512 | Self::Delegated => {
+                return crate::fn_dsa::is_valid_signature(key, message, signature);
             }
         };
-        UnparsedPublicKey::new(algorithm, &self.bytes)
+        UnparsedPublicKey::new(algorithm, key)
             .verify(message, signature)
             .is_ok()
     }
 
     #[cfg(not(feature = "std"))]
-    fn is_valid_signature(&self, message: &[u8], signature: &[u8]) -> bool {
-        self.is_valid_signature_portable(message, signature)
+    fn is_valid_signature(self, key: &[u8], message: &[u8], signature: &[u8]) -> bool {
+        self.is_valid_signature_portable(key, message, signature)
     }
 
     #[cfg(any(test, not(feature = "std")))]
-    fn is_valid_signature_portable(&self, message: &[u8], signature: &[u8]) -> bool {
+    fn is_valid_signature_portable(self, key: &[u8], message: &[u8], signature: &[u8]) -> bool {
         fn is_valid<P: ml_dsa::MlDsaParams>(key: &[u8], message: &[u8], signature: &[u8]) -> bool {
             let (Ok(key), Ok(signature)) = (key.try_into(), signature.try_into()) else {
                 return false;
@@ -226,11 +296,11 @@ impl PublicKey {
             ml_dsa::VerifyingKey::<P>::decode(key).verify_with_context(message, &[], &signature)
         }
 
-        match self.suite {
-            SignatureSuite::MlDsa44 => is_valid::<ml_dsa::MlDsa44>(&self.bytes, message, signature),
-            SignatureSuite::MlDsa65 => is_valid::<ml_dsa::MlDsa65>(&self.bytes, message, signature),
-            SignatureSuite::FnDsa512 => {
-                crate::fn_dsa::is_valid_signature(&self.bytes, message, signature)
+        match self {
+            Self::MlDsa44 => is_valid::<ml_dsa::MlDsa44>(key, message, signature),
+            Self::MlDsa65 => is_valid::<ml_dsa::MlDsa65>(key, message, signature),
+            Self::FnDsa512 | Self::Delegated => {
+                crate::fn_dsa::is_valid_signature(key, message, signature)
             }
         }
     }
@@ -291,13 +361,54 @@ mod tests {
         for suite in SignatureSuite::ALL {
             let signing_key = SigningKey::from_seed(suite, [7; 32]);
             let signature = signing_key.sign(&Sample(1));
-            let key = signing_key.get_public_key();
+            let suite = suite.get_root_suite();
+            let key = signing_key.get_public_key().get_part(suite);
             for (value, start, expected) in [(1, 0, true), (2, 0, false), (1, 1, false)] {
                 let message = Sample(value).to_signed_bytes();
                 let bytes = &signature.as_bytes()[start..];
-                assert_eq!(key.is_valid_signature(&message, bytes), expected);
-                assert_eq!(key.is_valid_signature_portable(&message, bytes), expected);
+                assert_eq!(suite.is_valid_signature(key, &message, bytes), expected);
+                assert_eq!(
+                    suite.is_valid_signature_portable(key, &message, bytes),
+                    expected
+                );
             }
         }
+    }
+
+    /// Has the signed bytes of [`Sample`], so only the choice of the key separates them.
+    #[derive(BorshSerialize)]
+    struct DelegatedSample(u8);
+
+    impl Statement for DelegatedSample {
+        const DOMAIN: &'static str = Sample::DOMAIN;
+        const IS_DELEGATED: bool = true;
+    }
+
+    #[test]
+    fn delegated_key_signs_only_delegated_statements() {
+        let signing_key = SigningKey::from_seed(SignatureSuite::Delegated, [7; 32]);
+        let key = signing_key.get_public_key();
+        let root_signature = signing_key.sign(&Sample(1));
+        let delegated_signature = signing_key.sign(&DelegatedSample(1));
+        assert_eq!(delegated_signature.as_bytes().len(), 666);
+        assert!(
+            key.verify(&DelegatedSample(1), &delegated_signature)
+                .is_ok()
+        );
+        assert!(
+            key.verify(&DelegatedSample(2), &delegated_signature)
+                .is_err()
+        );
+        assert!(key.verify(&Sample(1), &delegated_signature).is_err());
+        assert!(key.verify(&Sample(1), &root_signature).is_ok());
+
+        let root_key = key.get_root_key();
+        assert!(root_key.has_same_root(key));
+        assert!(root_key.verify(&Sample(1), &root_signature).is_ok());
+        assert!(
+            root_key
+                .verify(&DelegatedSample(1), &delegated_signature)
+                .is_err()
+        );
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{KeyPair, ML_DSA_44_SIGNING, ML_DSA_65_SIGNING, PqdsaKeyPair};
 use zeroize::Zeroizing;
 
-use crate::{PublicKey, Signature, SignatureSuite, Statement};
+use crate::{Digest, PublicKey, Signature, SignatureSuite, Statement};
 
 /// A private key, expanded from a 32-byte seed. Clones share it; the last drop erases it.
 #[derive(Clone)]
@@ -14,7 +14,8 @@ pub struct SigningKey(Arc<KeyMaterial>);
 
 struct KeyMaterial {
     seed: Zeroizing<[u8; 32]>,
-    private_key: PrivateKey,
+    root_key: PrivateKey,
+    delegated_key: Option<PrivateKey>,
     public_key: PublicKey,
 }
 
@@ -37,21 +38,44 @@ impl SigningKey {
             let public_key = key_pair.public_key().as_ref().to_vec();
             (PrivateKey::MlDsa(key_pair), public_key)
         };
-        let (private_key, public_key) = match suite {
-            SignatureSuite::MlDsa44 => expand_ml_dsa(&ML_DSA_44_SIGNING),
-            SignatureSuite::MlDsa65 => expand_ml_dsa(&ML_DSA_65_SIGNING),
-            SignatureSuite::FnDsa512 => {
-                let (private_key, public_key) = crate::fn_dsa::PrivateKey::from_seed(seed);
-                (PrivateKey::FnDsa(private_key), public_key)
-            }
+        let expand_fn_dsa = |seed| {
+            let (private_key, public_key) = crate::fn_dsa::PrivateKey::from_seed(seed);
+            (PrivateKey::FnDsa(private_key), public_key)
         };
+        let (root_key, mut public_key) = match suite {
+            SignatureSuite::MlDsa44 | SignatureSuite::Delegated => {
+                expand_ml_dsa(&ML_DSA_44_SIGNING)
+            }
+            SignatureSuite::MlDsa65 => expand_ml_dsa(&ML_DSA_65_SIGNING),
+            SignatureSuite::FnDsa512 => expand_fn_dsa(seed),
+        };
+        // The hash keeps the root key secret from whoever breaks the delegated key.
+        let delegated_key = (suite == SignatureSuite::Delegated).then(|| {
+            let (private_key, delegated_public_key) =
+                expand_fn_dsa(Digest::compute("qlease/delegated-seed", &seed).0);
+            public_key.extend(delegated_public_key);
+            private_key
+        });
         let public_key = PublicKey::from_bytes(suite, &public_key)
             .expect("a generated key has its suite's size");
         Self(Arc::new(KeyMaterial {
             seed: Zeroizing::new(seed),
-            private_key,
+            root_key,
+            delegated_key,
             public_key,
         }))
+    }
+
+    /// Returns this key with or without a delegated key, as `public_key` has it, if both have the
+    /// same root key. So another revision of FN-DSA never prevents the closing of an epoch.
+    pub fn convert_to(&self, public_key: &PublicKey) -> Option<Self> {
+        let (own_key, suite) = (self.get_public_key(), public_key.get_suite());
+        own_key.has_same_root(public_key).then(|| {
+            if own_key.get_suite() == suite {
+                return self.clone();
+            }
+            Self::from_seed(suite, *self.get_seed())
+        })
     }
 
     /// Returns the secret seed.
@@ -65,13 +89,15 @@ impl SigningKey {
     }
 
     /// Signs `statement`. Signing is randomized, so two signatures of one statement differ.
-    pub fn sign(&self, statement: &impl Statement) -> Signature {
+    pub fn sign<S: Statement>(&self, statement: &S) -> Signature {
         if let Some(signature) = self.0.public_key.simulate_signature(statement) {
             return signature;
         }
-        let mut bytes = vec![0; self.0.public_key.get_suite().get_signature_size()];
+        let suite = self.0.public_key.get_suite().select_suite::<S>();
+        let mut bytes = vec![0; suite.get_signature_size()];
         let message = statement.to_signed_bytes();
-        match &self.0.private_key {
+        let delegated_key = self.0.delegated_key.as_ref().filter(|_| S::IS_DELEGATED);
+        match delegated_key.unwrap_or(&self.0.root_key) {
             PrivateKey::MlDsa(key_pair) => {
                 key_pair
                     .sign(&message, &mut bytes)

@@ -16,10 +16,11 @@ impl PublicKey {
 
     /// Returns a hash of the key's prefix and `statement`, padded to the size of a real signature.
     #[cfg(qlease_insecure_signatures)]
-    pub(crate) fn simulate_signature(&self, statement: &impl Statement) -> Option<Signature> {
-        let input = (&self.as_bytes()[..32], statement.to_signed_bytes());
+    pub(crate) fn simulate_signature<S: Statement>(&self, statement: &S) -> Option<Signature> {
+        let suite = self.get_suite().select_suite::<S>();
+        let input = (&self.get_part(suite)[..32], statement.to_signed_bytes());
         let digest = crate::Digest::compute("qlease/simulated-signature", &input);
-        let mut bytes = alloc::vec![0; self.get_suite().get_signature_size()];
+        let mut bytes = alloc::vec![0; suite.get_signature_size()];
         bytes[..digest.0.len()].copy_from_slice(&digest.0);
         Some(Signature::from_bytes(&bytes))
     }

@@ -328,6 +328,8 @@ pub enum ConfigurationChange {
     ActivateRules(RulesVersion),
     /// Replaces the policy or the map of a site.
     ChangeSiteSettings(SiteId, crate::SiteSettingsChange),
+    /// Rotates the attestation keys, and starts or ends the delegation to FN-DSA keys.
+    ChangeSuite(qlease_core::SignatureSuite),
 }
 
 impl ConfigurationChange {
@@ -335,7 +337,7 @@ impl ConfigurationChange {
     pub fn changes_epoch(&self) -> bool {
         matches!(
             self,
-            Self::ReplaceReplica { .. } | Self::RotateAttestationKeys
+            Self::ReplaceReplica { .. } | Self::RotateAttestationKeys | Self::ChangeSuite(_)
         )
     }
 }

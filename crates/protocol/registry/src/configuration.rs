@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, Epoch, PublicKey, ReplicaId, ReplicaKeys, TrustBundle};
+use qlease_core::{Digest, Epoch, PublicKey, ReplicaId, ReplicaKeys, SignatureSuite, TrustBundle};
 
 use crate::limits::OPERATOR_COUNT_MAX;
 use crate::{ConfigurationChange, EntryError, Operator, Registry, Role, RulesVersion};
@@ -55,9 +55,12 @@ impl Configuration {
                 self.approval_threshold = *threshold;
             }
             ConfigurationChange::ReplaceReplica { replica_id, keys } => {
-                self.start_next_epoch(Some((*replica_id, keys)))?;
+                self.start_next_epoch(self.trust_bundle.suite, Some((*replica_id, keys)))?;
             }
-            ConfigurationChange::RotateAttestationKeys => self.start_next_epoch(None)?,
+            ConfigurationChange::RotateAttestationKeys => {
+                self.start_next_epoch(self.trust_bundle.suite, None)?
+            }
+            ConfigurationChange::ChangeSuite(suite) => self.start_next_epoch(*suite, None)?,
             // The registry holds the version, because clients of every release decode this type.
             ConfigurationChange::ActivateRules(_) => {}
             // The site holds its settings.
@@ -70,20 +73,20 @@ impl Configuration {
     /// Returns whether a replica holds `key` now or has registered it.
     pub(crate) fn is_replica_key(&self, key: &PublicKey) -> bool {
         let mut replicas = self.trust_bundle.replicas.iter();
-        replicas.any(|keys| keys.identity_key == *key || keys.attestation_key == *key)
+        replicas.any(|keys| keys.contains_key(key))
             || self
                 .next_attestation_keys
                 .values()
-                .any(|(_, next_key)| next_key == key)
+                .any(|(_, next_key)| next_key.has_same_root(key))
     }
 
-    /// Lists the fingerprints of the keys that replicas hold now or have registered.
+    /// Lists the fingerprints of the root keys that replicas hold now or have registered.
     pub(crate) fn list_replica_keys(&self) -> BTreeSet<Digest> {
         let replicas = self.trust_bundle.replicas.iter();
         let held = replicas.flat_map(|keys| [&keys.identity_key, &keys.attestation_key]);
         let registered = self.next_attestation_keys.values().map(|(_, key)| key);
         held.chain(registered)
-            .map(PublicKey::compute_fingerprint)
+            .map(|key| key.get_root_key().compute_fingerprint())
             .collect()
     }
 
@@ -124,11 +127,12 @@ impl Configuration {
     /// survive cannot certify anything in the closed epoch by themselves.
     fn start_next_epoch(
         &mut self,
+        suite: SignatureSuite,
         replacement: Option<(ReplicaId, &ReplicaKeys)>,
     ) -> Result<(), EntryError> {
         let current = &self.trust_bundle;
         let mut next = current.clone();
-        next.epoch = current.epoch.next();
+        (next.epoch, next.suite) = (current.epoch.next(), suite);
         for (replica_id, (_, key)) in &self.next_attestation_keys {
             next.replicas[usize::from(replica_id.0)].attestation_key = key.clone();
         }
@@ -137,11 +141,18 @@ impl Configuration {
                 .replicas
                 .get_mut(usize::from(replica_id.0))
                 .ok_or(EntryError::UnknownReplica)?;
-            if self.is_replica_key(&keys.identity_key) || self.is_replica_key(&keys.attestation_key)
+            if self.is_replica_key(&keys.identity_key)
+                || self.is_replica_key(&keys.attestation_key)
+                || (suite == SignatureSuite::Delegated && keys.attestation_key.get_suite() != suite)
             {
                 return Err(EntryError::InvalidReplicaKeys);
             }
             *replaced_keys = keys.clone();
+        }
+        if suite != SignatureSuite::Delegated {
+            for keys in &mut next.replicas {
+                keys.attestation_key = keys.attestation_key.get_root_key();
+            }
         }
         next.validate()
             .map_err(|_| EntryError::InvalidReplicaKeys)?;
@@ -150,7 +161,8 @@ impl Configuration {
             .replicas
             .iter()
             .zip(&next.replicas)
-            .filter(|(old, new)| old != new)
+            .map(|(old, new)| (&old.attestation_key, &new.attestation_key))
+            .filter(|(old, new)| !old.has_same_root(new) && new.get_suite() == suite)
             .count();
         if key_count < current.get_quorum_size() {
             return Err(EntryError::MissingAttestationKeys {
@@ -178,8 +190,8 @@ impl Registry {
             && !self.configuration.is_replica_key(key)
             && (self
                 .retired_replica_keys
-                .contains(&key.compute_fingerprint())
-                || first_keys.any(|keys| keys.identity_key == *key || keys.attestation_key == *key))
+                .contains(&key.get_root_key().compute_fingerprint())
+                || first_keys.any(|keys| keys.contains_key(key)))
     }
 }
 
@@ -207,8 +219,7 @@ pub fn check_retired_replica_keys<'a>(
     };
     let find_holder = |bundle: &TrustBundle, key: &PublicKey| {
         let mut replicas = bundle.iter_replica_ids().zip(&bundle.replicas);
-        let holder =
-            replicas.find(|(_, held)| held.identity_key == *key || held.attestation_key == *key);
+        let holder = replicas.find(|(_, held)| held.contains_key(key));
         holder.map(|(replica_id, _)| replica_id)
     };
     let new_keys = [&keys.identity_key, &keys.attestation_key];

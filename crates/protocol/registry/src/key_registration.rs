@@ -2,10 +2,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{
-    ClusterId, Epoch, PublicKey, ReplicaId, Signature, SigningKey, Statement, VerifyError,
+    ClusterId, Epoch, PublicKey, ReplicaId, Signature, SignatureSuite, SigningKey, Statement,
+    VerifyError,
 };
 
-use crate::Registry;
+use crate::{Registry, RulesVersion};
 
 /// An unverified request of a replica to use `attestation_key` in the next epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,6 +71,17 @@ impl Registry {
             .map(|(_, key)| key)
     }
 
+    /// Returns the suite of the keys that replicas register. A key with a delegated key serves both
+    /// suites between which a cluster can switch, so one decision switches either way.
+    pub fn get_registration_suite(&self) -> SignatureSuite {
+        match self.get_trust_bundle().suite {
+            SignatureSuite::MlDsa44 if self.rules_version >= RulesVersion::V5 => {
+                SignatureSuite::Delegated
+            }
+            suite => suite,
+        }
+    }
+
     /// Checks that a block would apply `registration` in the current state.
     pub fn verify_key_registration(
         &self,
@@ -106,7 +118,8 @@ impl Registry {
                 registration_index,
             });
         }
-        if key.get_suite() != self.get_trust_bundle().suite
+        let suites = [self.get_trust_bundle().suite, self.get_registration_suite()];
+        if !suites.contains(&key.get_suite())
             || self.configuration.is_replica_key(key)
             || self.is_retired_replica_key(key)
         {

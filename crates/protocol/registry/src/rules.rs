@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, ReplicaId, WallTime};
+use qlease_core::{Digest, ReplicaId, SignatureSuite, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -149,6 +149,12 @@ impl ConfigurationChange {
                 Role::Administrator | Role::SiteOperator(_) | Role::Viewer => RulesVersion::V1,
                 Role::Responder(_) => RulesVersion::V2,
             },
+            Self::ReplaceReplica { keys, .. }
+                if keys.attestation_key.get_suite() == SignatureSuite::Delegated =>
+            {
+                RulesVersion::V5
+            }
+            Self::ChangeSuite(_) => RulesVersion::V5,
             Self::RemoveOperator(_)
             | Self::SetApprovalThreshold(_)
             | Self::ReplaceReplica { .. }

@@ -138,9 +138,10 @@ impl ConfigurationChange {
                 check_identity_suite(keys.identity_key.get_suite())
             }
             Self::ChangeSiteSettings(_, change) => change.validate(),
-            Self::RemoveOperator(_) | Self::RotateAttestationKeys | Self::ActivateRules(_) => {
-                Ok(())
-            }
+            Self::RemoveOperator(_)
+            | Self::RotateAttestationKeys
+            | Self::ChangeSuite(_)
+            | Self::ActivateRules(_) => Ok(()),
         }
     }
 }

@@ -148,6 +148,15 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
         .iter()
         .map(|path| read_replica_keys(path))
         .collect::<Result<Vec<_>, _>>()?;
+    let suite = replicas[0].attestation_key.get_suite();
+    for (keys, path) in replicas.iter().zip(&arguments.replica_files) {
+        let actual = keys.attestation_key.get_suite();
+        ensure!(
+            actual == suite,
+            "attestation key in {} is {actual}, expected {suite} as for the first replica",
+            path.display()
+        );
+    }
     let timing = Timing {
         lease_duration_ms: arguments.lease_duration_ms,
         renewal_interval_ms: arguments.renewal_interval_ms,
@@ -157,7 +166,7 @@ fn assemble_genesis(arguments: &ClusterArguments) -> anyhow::Result<Genesis> {
         trust_bundle: TrustBundle {
             cluster: ClusterId(generate_random_bytes()),
             epoch: Epoch(0),
-            suite: replicas[0].attestation_key.get_suite(),
+            suite,
             timing,
             replicas,
         },

@@ -22,9 +22,9 @@ pub enum KeygenCommand {
         /// Directory for the key files
         #[arg(long = "out-dir", value_name = "DIR")]
         output_directory: PathBuf,
-        /// Signature suite of the attestation key, the same on all replicas
-        #[arg(long, default_value_t)]
-        suite: SignatureSuite,
+        /// Signature suite of the attestation key, the same on all replicas [default: ml-dsa-44+fn-dsa-512]
+        #[arg(long)]
+        suite: Option<SignatureSuite>,
     },
     /// Write gateway.key, and gateway.pub for `qlease gateway-key add`
     Gateway {
@@ -71,8 +71,12 @@ pub fn run_command(command: KeygenCommand) -> anyhow::Result<()> {
             output_directory,
             suite,
         } => {
-            let keys = generate_replica_keys(&output_directory, suite)?;
+            let keys = generate_replica_keys(
+                &output_directory,
+                suite.unwrap_or(SignatureSuite::CLUSTER_DEFAULT),
+            )?;
             let existing_suite = keys.attestation_key.get_suite();
+            let suite = suite.unwrap_or(existing_suite);
             ensure!(
                 existing_suite == suite,
                 "--suite is {suite}, but the existing key has suite {existing_suite} and is not overwritten"

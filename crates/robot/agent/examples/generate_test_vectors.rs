@@ -1,6 +1,6 @@
 //! Writes the lease test vectors. Each expected result is stated here, not taken from the verifier.
 //!
-//! Usage: `generate_test_vectors OUTPUT_DIRECTORY`. Signing is randomized, so each run differs.
+//! Usage: `generate_test_vectors OUTPUT_DIRECTORY SUITE`. Signing is randomized, so each run differs.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -20,12 +20,11 @@ const NOW: WallTime = WallTime::from_millis(1_800_000_000_000);
 type Vector = (&'static str, Vec<u8>, Result<u64, &'static str>);
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let output_directory = PathBuf::from(
-        std::env::args_os()
-            .nth(1)
-            .ok_or("usage: generate_test_vectors OUTPUT_DIRECTORY")?,
-    );
-    let cluster = TestCluster::new(1);
+    let [_, output_directory, suite] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("usage: generate_test_vectors OUTPUT_DIRECTORY SUITE".into());
+    };
+    let output_directory = PathBuf::from(output_directory);
+    let cluster = TestCluster::with_suite(1, 7, Epoch(0), suite.parse()?);
     write_trust_bundle(&output_directory.join("trust-bundle.toml"), &cluster.bundle)?;
     let mut manifest = Vec::new();
     let builders = [

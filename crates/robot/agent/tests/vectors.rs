@@ -16,6 +16,11 @@ struct Vector {
 #[test]
 fn published_vectors_match() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../spec/test-vectors");
+    check_vectors(&directory);
+    check_vectors(&directory.join("delegated"));
+}
+
+fn check_vectors(directory: &Path) {
     let bundle = qlease_config::read_trust_bundle(&directory.join("trust-bundle.toml")).unwrap();
     let vectors: Vec<Vector> =
         serde_json::from_slice(&fs::read(directory.join("vectors.json")).unwrap()).unwrap();

@@ -40,8 +40,8 @@ pub trait KeyStore: Send {
     fn find_key(&self, bundle: &TrustBundle, replica: ReplicaId) -> Option<SigningKey> {
         let public_key = &bundle.get_replica_keys(replica).ok()?.attestation_key;
         self.list_keys()
-            .into_iter()
-            .find(|key| key.get_public_key() == public_key)
+            .iter()
+            .find_map(|key| key.convert_to(public_key))
     }
 }
 

@@ -39,7 +39,7 @@ impl ClusterSpec {
             program: program.into(),
             operator_directory: None,
             replica_count: 7,
-            suite: SignatureSuite::default(),
+            suite: SignatureSuite::CLUSTER_DEFAULT,
             timing: Timing::default(),
             rules_version: RulesVersion::LATEST,
             site_names,

@@ -41,7 +41,7 @@ impl FaultRun<'_> {
     /// Adds an operator of the scenario's first site, and returns its client.
     pub(super) async fn add_site_operator(&self, site_index: usize) -> Result<Client> {
         let options = ClientOptions::from_config(&self.context.cluster.get_operator_config())?;
-        let signing_key = SigningKey::generate(options.trust_bundle.suite);
+        let signing_key = SigningKey::generate(qlease_core::SignatureSuite::MlDsa44);
         let site = &self.context.world.get_scenario().sites[site_index];
         self.change_configuration(ConfigurationChange::AddOperator(Operator {
             name: format!("site-operator-{}-{site_index}", self.fault_index),

@@ -36,6 +36,8 @@ pub enum Operation {
     ChangeRobot(u8, Action),
     /// Starts an epoch with new attestation keys.
     RotateKeys,
+    /// Starts an epoch with new attestation keys of this suite.
+    ChangeSuite(qlease_core::SignatureSuite),
     /// Starts an epoch in which [`Node::REPLACEMENT`] has this replica ID.
     ReplaceReplica(u8),
     /// Adds an operator of site 1, the author of [`Fault::FloodDecisions`](crate::Fault::FloodDecisions).
@@ -164,7 +166,7 @@ impl OperatorProcess {
     }
 
     fn create_site_operator_key(&self) -> SigningKey {
-        SigningKey::from_seed(self.bundle.suite, [1; 32])
+        SigningKey::from_seed(qlease_core::SignatureSuite::MlDsa44, [1; 32])
     }
 
     fn create_decision(
@@ -214,6 +216,7 @@ impl OperatorProcess {
                 }]);
             }
             Operation::RotateKeys => ConfigurationChange::RotateAttestationKeys,
+            Operation::ChangeSuite(suite) => ConfigurationChange::ChangeSuite(*suite),
             Operation::AddSiteOperator => ConfigurationChange::AddOperator(Operator {
                 name: "site-operator".to_owned(),
                 public_key: self.create_site_operator_key().get_public_key().clone(),

@@ -96,15 +96,7 @@ impl ReplicaProcess {
     }
 
     pub(crate) fn find_attestation_key(&self) -> Option<SigningKey> {
-        let public_key = &self
-            .get_bundle()
-            .get_replica_keys(self.get_id())
-            .ok()?
-            .attestation_key;
-        self.key_store
-            .list_keys()
-            .into_iter()
-            .find(|key| key.get_public_key() == public_key)
+        self.key_store.find_key(self.get_bundle(), self.get_id())
     }
 
     pub(crate) fn is_author_paused(&self, clocks: ClockReading, author: &Digest) -> bool {

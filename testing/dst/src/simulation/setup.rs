@@ -29,9 +29,18 @@ use crate::{Node, Operation};
 
 const ATTESTATION_INTERVAL_MS: u16 = 50;
 
-static CLUSTER: LazyLock<TestCluster> = LazyLock::new(|| TestCluster::new(1));
+static CLUSTER: LazyLock<TestCluster> = LazyLock::new(|| create_cluster(1));
 /// Keys outside the cluster: index 0 for the replacement replica, and index 1 for the operator.
-static SPARE_KEYS: LazyLock<TestCluster> = LazyLock::new(|| TestCluster::new(2));
+static SPARE_KEYS: LazyLock<TestCluster> = LazyLock::new(|| create_cluster(2));
+
+fn create_cluster(seed: u64) -> TestCluster {
+    TestCluster::with_suite(
+        seed,
+        7,
+        qlease_core::Epoch(0),
+        qlease_core::SignatureSuite::CLUSTER_DEFAULT,
+    )
+}
 
 /// The parameters that are fixed for a run.
 #[derive(Clone, Debug)]

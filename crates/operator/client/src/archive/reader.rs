@@ -62,7 +62,7 @@ impl<'a> PartReader<'a> {
             replica_keys: first_bundle
                 .replicas
                 .iter()
-                .flat_map(list_fingerprints)
+                .flat_map(qlease_core::ReplicaKeys::compute_root_fingerprints)
                 .collect(),
             origin: None,
             export_time,
@@ -138,7 +138,7 @@ impl<'a> PartReader<'a> {
                     .next_bundle
                     .replicas
                     .iter()
-                    .flat_map(list_fingerprints),
+                    .flat_map(qlease_core::ReplicaKeys::compute_root_fingerprints),
             );
             previous_bundle = Some(std::mem::replace(
                 &mut self.newest_bundle,
@@ -213,9 +213,4 @@ fn check_body(body: impl Read, expected: &BodyCheck) -> Result<Option<WallTime>,
             .strip_prefix(&TIME_TRAILER_TAG)
             .and_then(|bytes| WallTime::try_from_slice(bytes).ok())),
     }
-}
-
-/// Lists the fingerprints of both `keys`.
-pub(super) fn list_fingerprints(keys: &qlease_core::ReplicaKeys) -> [Digest; 2] {
-    [&keys.identity_key, &keys.attestation_key].map(|key| key.compute_fingerprint())
 }

@@ -10,7 +10,7 @@ use qlease_registry::{
 
 use super::final_block::{BlockCheck, FinalBlock, list_decisions};
 use super::format::{Checkpoint, Start};
-use super::reader::{PartReader, list_fingerprints};
+use super::reader::PartReader;
 use super::{ArchiveError, PartError, PartSource};
 
 /// Receives each entry after its replay.
@@ -54,7 +54,8 @@ impl ArchiveSummary {
         for keys in &bundle.replicas {
             self.identity_keys
                 .push(keys.identity_key.compute_fingerprint());
-            self.used_replica_keys.extend(list_fingerprints(keys));
+            self.used_replica_keys
+                .extend(keys.compute_root_fingerprints());
         }
     }
 
@@ -74,7 +75,8 @@ impl ArchiveSummary {
                 if let Some(key) = self.identity_keys.get_mut(usize::from(replica_id.0)) {
                     *key = keys.identity_key.compute_fingerprint();
                 }
-                self.used_replica_keys.extend(list_fingerprints(keys));
+                self.used_replica_keys
+                    .extend(keys.compute_root_fingerprints());
             }
             _ => {}
         }

@@ -1,6 +1,7 @@
 //! Approvals, operators and epochs (R11).
 
-use qlease_core::{Epoch, ReplicaId, ReplicaKeys, VerifyError};
+use qlease_core::{Epoch, ReplicaId, ReplicaKeys, SignatureSuite, VerifyError};
+use qlease_registry::ConfigurationChange::ChangeSuite;
 use qlease_registry::ConfigurationChange::*;
 use qlease_registry::*;
 
@@ -286,5 +287,106 @@ fn an_operator_addition_is_voided_only_by_another_kind_of_change() {
     assert_eq!(
         fixture.replay_log().get_configuration(),
         fixture.registry.get_configuration()
+    );
+}
+
+fn create_delegating_key(seed: u8) -> qlease_core::SigningKey {
+    qlease_core::SigningKey::from_seed(SignatureSuite::Delegated, [seed; 32])
+}
+
+fn sign_delegating_registration(fixture: &Fixture, index: u8, seed: u8) -> KeyRegistration {
+    KeyRegistration::sign(
+        &fixture.registry,
+        ReplicaId(index),
+        &fixture.cluster.identity_keys[usize::from(index)],
+        &create_delegating_key(seed),
+    )
+}
+
+fn list_key_suites(fixture: &Fixture) -> Vec<SignatureSuite> {
+    let replicas = fixture.registry.get_trust_bundle().replicas.iter();
+    replicas
+        .map(|keys| keys.attestation_key.get_suite())
+        .collect()
+}
+
+#[test]
+fn two_silent_replicas_prevent_no_change_of_the_suite() {
+    use SignatureSuite::{Delegated, FnDsa512, MlDsa44};
+    let mut fixture = Fixture::new();
+    fixture.register_keys(7);
+    for index in 0..5 {
+        assert_eq!(
+            fixture.apply_configuration_change(ChangeSuite(Delegated)),
+            Err(EntryError::MissingAttestationKeys {
+                key_count: index,
+                quorum_size: 5
+            })
+        );
+        fixture.apply_registration(&sign_delegating_registration(&fixture, index, 110 + index));
+    }
+    fixture
+        .apply_configuration_change(ChangeSuite(Delegated))
+        .unwrap();
+    assert_eq!(
+        list_key_suites(&fixture),
+        [&[Delegated; 5][..], &[MlDsa44; 2]].concat()
+    );
+
+    // Replicas 0 and 1 keep their root keys, but lose their delegated keys.
+    for index in 2..7 {
+        fixture.apply_registration(&sign_delegating_registration(&fixture, index, 120 + index));
+    }
+    assert_eq!(
+        fixture.apply_configuration_change(ChangeSuite(FnDsa512)),
+        Err(EntryError::InvalidReplicaKeys)
+    );
+    fixture
+        .apply_configuration_change(ChangeSuite(MlDsa44))
+        .unwrap();
+    assert_eq!(list_key_suites(&fixture), [MlDsa44; 7]);
+    assert_eq!(
+        fixture.restore_registry().get_trust_bundle(),
+        fixture.registry.get_trust_bundle()
+    );
+
+    // A delegated key makes neither a current nor a retired root key usable.
+    for seed in [110, 112] {
+        let registration = sign_delegating_registration(&fixture, 6, seed);
+        assert!(
+            fixture
+                .registry
+                .verify_key_registration(&registration)
+                .is_err()
+        );
+    }
+}
+
+#[test]
+fn rules_before_version_5_accept_no_delegated_key() {
+    let mut fixture = Fixture::with_rules_version(RulesVersion::V4);
+    let registration = sign_delegating_registration(&fixture, 0, 110);
+    assert!(
+        fixture
+            .registry
+            .verify_key_registration(&registration)
+            .is_err()
+    );
+    let keys = ReplicaKeys {
+        identity_key: create_key(50).get_public_key().clone(),
+        attestation_key: create_delegating_key(51).get_public_key().clone(),
+    };
+    let replica_id = ReplicaId(6);
+    for change in [
+        ReplaceReplica { replica_id, keys },
+        ChangeSuite(SignatureSuite::Delegated),
+    ] {
+        let signed = fixture.sign_configuration_change(change);
+        assert!(!fixture.registry.is_permitted_in_block(&signed));
+    }
+    fixture.activate_rules();
+    assert_eq!(
+        fixture.registry.verify_key_registration(&registration),
+        Ok(())
     );
 }

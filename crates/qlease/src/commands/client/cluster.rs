@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use qlease_client::ReplicaState;
 use qlease_config::{export_trust_bundle, read_replica_keys};
-use qlease_core::ReplicaId;
+use qlease_core::{ReplicaId, SignatureSuite};
 use qlease_registry::{ConfigurationChange, check_retired_replica_keys};
 use serde_json::json;
 
@@ -24,7 +24,13 @@ pub enum ClusterCommand {
         proposal: ProposalArguments,
     },
     /// Switch to the attestation keys that the replicas have registered, and erase the old ones
-    RotateKeys(ProposalArguments),
+    RotateKeys {
+        /// Also change the suite: ml-dsa-44+fn-dsa-512 for the least airtime, or ml-dsa-44 for published standards only
+        #[arg(long)]
+        suite: Option<SignatureSuite>,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Write the trust bundle of the current epoch
     ExportBundle {
         /// The file to write
@@ -41,14 +47,28 @@ pub async fn run_command(command: ClusterCommand, session: &OperatorSession) -> 
             public_key_file,
             proposal,
         } => {
-            let (replica_id, keys) = (ReplicaId(id), read_replica_keys(&public_key_file)?);
+            let (replica_id, mut keys) = (ReplicaId(id), read_replica_keys(&public_key_file)?);
+            // Rules before version 5 accept no delegated key.
+            if configuration.trust_bundle.suite != SignatureSuite::Delegated {
+                keys.attestation_key = keys.attestation_key.get_root_key();
+            }
             (
                 ConfigurationChange::ReplaceReplica { replica_id, keys },
                 proposal,
             )
         }
-        ClusterCommand::RotateKeys(proposal) => {
-            (ConfigurationChange::RotateAttestationKeys, proposal)
+        ClusterCommand::RotateKeys { suite, proposal } => {
+            let current_suite = configuration.trust_bundle.suite;
+            let suite = suite.unwrap_or(current_suite);
+            anyhow::ensure!(
+                suite.get_root_suite() == current_suite.get_root_suite(),
+                "--suite is {suite}, but a cluster with {current_suite} cannot change to it; restore a backup into a new cluster with that suite"
+            );
+            if suite == current_suite {
+                (ConfigurationChange::RotateAttestationKeys, proposal)
+            } else {
+                (ConfigurationChange::ChangeSuite(suite), proposal)
+            }
         }
         ClusterCommand::ExportBundle { output_file } => {
             let bundle = &configuration.trust_bundle;

@@ -150,7 +150,7 @@ impl Budget {
 impl Subscriber {
     /// Returns the credit for one attestation, with parity.
     pub(super) fn get_signature_credit(&self) -> usize {
-        self.bundle.suite.get_signature_size() * 4 / 3 + ATTESTATION_OVERHEAD_BYTES
+        self.bundle.get_signature_size_max() * 4 / 3 + ATTESTATION_OVERHEAD_BYTES
     }
 
     /// Credits every feed with the updates and the attestations of the committed `headers`.

@@ -8,7 +8,7 @@ use qlease_core::{Closing, Epoch, EpochChange, PublicKey, ReplicaId, TrustBundle
 use super::records::{BUNDLES, EPOCH_CHANGES};
 use crate::storage::{StorageError, View};
 
-/// Epoch changes in one response. Each is about 31 kB with seven replicas.
+/// Epoch changes in one response. Each is about 37 kB with seven replicas.
 pub(super) const CHANGE_BATCH_SIZE: usize = 8;
 
 pub(super) struct Epochs {
@@ -82,7 +82,7 @@ impl Epochs {
         let bundle = bundles.find(|bundle| {
             bundle
                 .get_replica_keys(replica)
-                .is_ok_and(|keys| keys.attestation_key == *key)
+                .is_ok_and(|keys| keys.attestation_key.has_same_root(key))
         })?;
         Some(bundle.epoch)
     }

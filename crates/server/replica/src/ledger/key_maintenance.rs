@@ -4,7 +4,7 @@
 //! for example for lack of file descriptors. A failed operation is repeated at each heartbeat.
 
 use qlease_config::ConfigError;
-use qlease_core::{PublicKey, ReplicaId, SigningKey, TrustBundle};
+use qlease_core::{PublicKey, ReplicaId, SignatureSuite, SigningKey, TrustBundle};
 
 use super::epochs::Epochs;
 use crate::ReplicaOptions;
@@ -43,10 +43,9 @@ impl KeyMaintenance {
         keys
     }
 
-    /// Generates a key of the signature suite of `bundle`.
-    pub(super) fn generate_key(&mut self, bundle: &TrustBundle) -> Option<SigningKey> {
+    pub(super) fn generate_key(&mut self, suite: SignatureSuite) -> Option<SigningKey> {
         let key = record_result(
-            self.key_store.generate_key(bundle.suite),
+            self.key_store.generate_key(suite),
             &mut self.has_generation_failed,
         )?;
         self.last_generated_key = Some(key.get_public_key().clone());

@@ -188,7 +188,9 @@ impl Reconfiguration {
         now: MonotonicTime,
     ) {
         let id = context.options.id;
-        let unused_keys = self.keys.list_unused_keys(&self.epochs, id);
+        let suite = registry.get_registration_suite();
+        let mut unused_keys = self.keys.list_unused_keys(&self.epochs, id);
+        unused_keys.retain(|key| key.get_public_key().get_suite() == suite);
         if unused_keys
             .iter()
             .any(|key| registry.get_next_attestation_key(id) == Some(key.get_public_key()))
@@ -199,7 +201,7 @@ impl Reconfiguration {
         let Some(key) = unused_keys
             .into_iter()
             .find(|key| self.keys.is_last_generated(key))
-            .or_else(|| self.keys.generate_key(registry.get_trust_bundle()))
+            .or_else(|| self.keys.generate_key(suite))
         else {
             return;
         };

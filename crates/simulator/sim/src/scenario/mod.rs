@@ -291,7 +291,7 @@ impl Default for ClusterSettings {
         Self {
             replica_count: 7,
             gateways_per_site: 2,
-            suite: SignatureSuite::default(),
+            suite: SignatureSuite::CLUSTER_DEFAULT,
         }
     }
 }

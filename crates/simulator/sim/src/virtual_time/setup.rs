@@ -110,7 +110,11 @@ fn derive_replica_secrets(scenario: &Scenario) -> Vec<ReplicaSecrets> {
     let suite = scenario.cluster.suite;
     let keys: Vec<_> = (0..scenario.cluster.replica_count)
         .map(|index| {
-            ["identity", "attestation"].map(|role| derive_key(scenario, suite, role, index))
+            [
+                ("identity", SignatureSuite::MlDsa44),
+                ("attestation", suite),
+            ]
+            .map(|(role, suite)| derive_key(scenario, suite, role, index))
         })
         .collect();
     let replicas = keys.iter().map(|[identity, attestation]| ReplicaKeys {

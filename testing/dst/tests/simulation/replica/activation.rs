@@ -94,10 +94,11 @@ fn an_activation_without_a_quorum_of_supporters_is_refused_and_stalls_nothing() 
 fn a_replica_that_applied_the_activation_as_empty_follows_only_after_its_upgrade() {
     let mut cluster = start_cluster(&[5, 6]);
     cluster.kill_nodes(&[5, 6]);
+    let activation_index = read_blocks(&cluster, 0).len();
     cluster.decide_command(ACTIVATION);
-    let activation = read_blocks(&cluster, 0).pop().unwrap();
     cluster.decide_command(create_revocation(0));
-    let successor = read_blocks(&cluster, 0).pop().unwrap().block;
+    let mut blocks = read_blocks(&cluster, 0).into_iter().skip(activation_index);
+    let (activation, successor) = (blocks.next().unwrap(), blocks.next().unwrap().block);
 
     // These are the writes of the previous release for a payload that it cannot decode.
     let height = activation.block.height;
