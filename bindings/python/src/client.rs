@@ -5,13 +5,14 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use qlease_agent::AgentClient;
+use qlease_agent::protocol::LimitReason;
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
 use qlease_robot::peer::MessageAuthenticator;
 
 use crate::detections::{Detection, DetectionResult, Pose};
 use crate::entry::{Challenge, convert_to_array};
 use crate::errors::{convert_client_error, reject_argument};
-use crate::results::{Motion, Verdict};
+use crate::results::{Motion, SpeedLimit, Verdict};
 use crate::surroundings::Surroundings;
 
 /// A thread-safe client of the running agent at `socket_path`.
@@ -39,16 +40,19 @@ impl Client {
     #[pyo3(signature = (pose, detections, time_us, zone=None))]
     fn check_detections(
         &self,
+        python: Python<'_>,
         pose: &Pose,
         detections: Vec<PyRef<'_, Detection>>,
         time_us: u64,
         zone: Option<&str>,
-    ) -> PyResult<DetectionResult> {
+    ) -> PyResult<Py<DetectionResult>> {
         let detections = Vec::from_iter(detections.iter().map(|detection| detection.0));
-        self.0
-            .check_detections(&pose.0, &detections, MonotonicTime(time_us), zone)
-            .map(DetectionResult)
-            .map_err(convert_client_error)
+        let result = self
+            .0
+            .check_detections(&pose.0, &detections, MonotonicTime(time_us), zone);
+        let result = result.map_err(convert_client_error)?;
+        SpeedLimit::new(result.speed_limit_m_s, result.valid_until_us, result.reason)
+            .create_object(python, DetectionResult(result.matches))
     }
 
     /// Return how fast the robot may move in the zone called `zone` beside `neighbours`, where None
@@ -59,16 +63,17 @@ impl Client {
     #[pyo3(signature = (zone, neighbours, approaching=Vec::new()))]
     fn check_surroundings(
         &self,
+        python: Python<'_>,
         zone: &str,
         neighbours: Vec<Option<PyBackedStr>>,
         approaching: Vec<PyBackedStr>,
-    ) -> PyResult<Surroundings> {
+    ) -> PyResult<Py<Surroundings>> {
         let neighbours = Vec::from_iter(neighbours.iter().map(Option::as_deref));
         let approaching = Vec::from_iter(approaching.iter().map(|robot_id| &**robot_id));
-        self.0
-            .check_surroundings(zone, &neighbours, &approaching)
-            .map(Surroundings)
-            .map_err(convert_client_error)
+        let result = self.0.check_surroundings(zone, &neighbours, &approaching);
+        let result = result.map_err(convert_client_error)?;
+        SpeedLimit::new(result.speed_limit_m_s, result.valid_until_us, result.reason)
+            .create_object(python, Surroundings(result.untrusted))
     }
 
     /// The agent's conservative speed. It is never zero.
@@ -84,8 +89,11 @@ impl Client {
     }
 
     /// Return the motion mode now. A dead or frozen agent gives conservative mode, not an exception.
-    fn get_motion(&self) -> Motion {
-        Motion(self.0.get_motion())
+    fn get_motion(&self, python: Python<'_>) -> PyResult<Py<Motion>> {
+        let motion = self.0.get_motion();
+        let reason = motion.reason.map(LimitReason::Motion);
+        SpeedLimit::new(motion.speed_limit_m_s, motion.valid_until_us, reason)
+            .create_object(python, Motion(motion.mode))
     }
 
     /// Return whether `robot_id` is trusted in `zone` now, without waiting for the agent.

@@ -4,7 +4,7 @@ use pyo3::prelude::*;
 use qlease_agent::{OwnPose, protocol};
 
 use crate::errors::reject_argument;
-use crate::results::{convert_to_seconds, format_reason};
+use crate::results::{SpeedLimit, format_reason};
 
 /// Where the centre of the robot's footprint was at a scan, in SI units. The velocity is in the frame of
 /// `map` too. `sigma_m` is the standard deviation of `x` and `y`. The other two apply if they exceed the
@@ -75,46 +75,21 @@ impl Detection {
 }
 
 /// How fast the robot may move beside the objects of one scan.
-#[pyclass(frozen, module = "qlease")]
-pub struct DetectionResult(pub protocol::DetectionResult);
+#[pyclass(frozen, extends = SpeedLimit, module = "qlease")]
+pub struct DetectionResult(pub Vec<protocol::Match>);
 
 #[pymethods]
 impl DetectionResult {
-    /// Infinity or the conservative speed. It is never zero.
-    #[getter]
-    fn get_speed_limit_m_s(&self) -> f64 {
-        self.0.speed_limit_m_s.unwrap_or(f64::INFINITY)
-    }
-
     /// What each detection is, in the order of the call.
     #[getter]
     fn get_matches(&self) -> Vec<Match> {
-        Vec::from_iter(self.0.matches.iter().cloned().map(Match))
+        Vec::from_iter(self.0.iter().cloned().map(Match))
     }
 
-    /// The first deadline of the scan, the lease and the trusted robots. Zero in conservative mode.
-    #[getter]
-    fn get_valid_until(&self) -> f64 {
-        convert_to_seconds(self.0.valid_until_us)
-    }
-
-    /// Why the limit applies even without a detection, or None.
-    #[getter]
-    fn get_reason(&self) -> Option<String> {
-        format_reason(self.0.reason)
-    }
-
-    fn __repr__(&self) -> String {
-        format!(
-            "<DetectionResult {} m/s: {}, {} limiting>",
-            self.get_speed_limit_m_s(),
-            self.get_reason().as_deref().unwrap_or("admitted"),
-            self.0
-                .matches
-                .iter()
-                .filter(|entry| entry.is_limiting)
-                .count()
-        )
+    fn __repr__(this: PyRef<'_, Self>) -> String {
+        let limit = this.as_super().format_limit("admitted");
+        let limiting_count = this.0.iter().filter(|entry| entry.is_limiting).count();
+        format!("<DetectionResult {limit}, {limiting_count} limiting>")
     }
 }
 

@@ -21,7 +21,7 @@ mod _native {
         AgentUnavailableError, LimitReachedError, NotReadyError, QleaseError, RejectedError,
     };
     #[pymodule_export]
-    use crate::results::{Admission, Motion, Verdict};
+    use crate::results::{Admission, Motion, SpeedLimit, Verdict};
     #[pymodule_export]
     use crate::surroundings::{Surroundings, UntrustedNeighbour};
     #[pymodule_export]

@@ -1,45 +1,82 @@
 //! The immutable results of checks.
 
+use pyo3::PyClass;
 use pyo3::prelude::*;
-use qlease_agent::protocol::{self, Mode};
+use qlease_agent::protocol::{LimitReason, Mode};
 use qlease_core::{MonotonicTime, VerifiedLease};
 
-/// How fast the robot may move.
-#[pyclass(frozen, module = "qlease")]
-pub struct Motion(pub protocol::Motion);
+/// What every answer about the robot's speed has.
+#[pyclass(frozen, subclass, module = "qlease")]
+pub struct SpeedLimit {
+    speed_limit_m_s: Option<f64>,
+    valid_until: MonotonicTime,
+    reason: Option<LimitReason>,
+}
+
+impl SpeedLimit {
+    pub fn new(
+        speed_limit_m_s: Option<f64>,
+        valid_until: MonotonicTime,
+        reason: Option<LimitReason>,
+    ) -> Self {
+        Self {
+            speed_limit_m_s,
+            valid_until,
+            reason,
+        }
+    }
+
+    /// Creates the Python object of `result`, whose class extends this one.
+    pub fn create_object<T: PyClass<BaseType = Self>>(
+        self,
+        python: Python<'_>,
+        result: T,
+    ) -> PyResult<Py<T>> {
+        Py::new(python, PyClassInitializer::from(self).add_subclass(result))
+    }
+
+    /// Formats the limit and its reason, or `default_reason` without one.
+    pub fn format_limit(&self, default_reason: &str) -> String {
+        let reason = self.get_reason().unwrap_or_else(|| default_reason.into());
+        format!("{} m/s: {reason}", self.get_speed_limit_m_s())
+    }
+}
+
+#[pymethods]
+impl SpeedLimit {
+    /// Infinity or the conservative speed. It is never zero.
+    #[getter]
+    fn get_speed_limit_m_s(&self) -> f64 {
+        self.speed_limit_m_s.unwrap_or(f64::INFINITY)
+    }
+
+    /// The first deadline of the lease, the scan and the trusted robots. Zero in conservative mode.
+    #[getter]
+    fn get_valid_until(&self) -> f64 {
+        convert_to_seconds(self.valid_until)
+    }
+
+    /// Why the limit applies even without a neighbour, or None.
+    #[getter]
+    fn get_reason(&self) -> Option<String> {
+        format_reason(self.reason)
+    }
+}
+
+/// How fast the robot may move by its own lease.
+#[pyclass(frozen, extends = SpeedLimit, module = "qlease")]
+pub struct Motion(pub Mode);
 
 #[pymethods]
 impl Motion {
     /// Whether the robot is in normal mode.
     #[getter]
     fn is_normal(&self) -> bool {
-        self.0.mode == Mode::Normal
+        self.0 == Mode::Normal
     }
 
-    /// Infinity in normal mode, and otherwise the conservative speed. It is never zero.
-    #[getter]
-    fn get_speed_limit_m_s(&self) -> f64 {
-        self.0.speed_limit_m_s.unwrap_or(f64::INFINITY)
-    }
-
-    /// The end of normal mode unless the lease is renewed. Zero in conservative mode.
-    #[getter]
-    fn get_valid_until(&self) -> f64 {
-        convert_to_seconds(self.0.valid_until_us)
-    }
-
-    /// Why the robot has no lease, or None if it has one.
-    #[getter]
-    fn get_reason(&self) -> Option<String> {
-        format_reason(self.0.reason)
-    }
-
-    fn __repr__(&self) -> String {
-        format!(
-            "<Motion {} m/s: {}>",
-            self.get_speed_limit_m_s(),
-            self.get_reason().as_deref().unwrap_or("leased")
-        )
+    fn __repr__(this: PyRef<'_, Self>) -> String {
+        format!("<Motion {}>", this.as_super().format_limit("leased"))
     }
 }
 
@@ -108,7 +145,7 @@ impl Admission {
     }
 }
 
-pub fn convert_to_seconds(time: MonotonicTime) -> f64 {
+fn convert_to_seconds(time: MonotonicTime) -> f64 {
     time.as_micros() as f64 / 1e6
 }
 

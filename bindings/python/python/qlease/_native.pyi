@@ -2,6 +2,8 @@ from collections.abc import Sequence
 from os import PathLike
 from typing import final
 
+from typing_extensions import disjoint_base
+
 __all__ = [
     "Admission",
     "AgentUnavailableError",
@@ -19,6 +21,7 @@ __all__ = [
     "Pose",
     "QleaseError",
     "RejectedError",
+    "SpeedLimit",
     "Surroundings",
     "UntrustedNeighbour",
     "Verdict",
@@ -30,16 +33,19 @@ class LimitReachedError(QleaseError): ...
 class NotReadyError(QleaseError): ...
 class RejectedError(QleaseError): ...
 
-@final
-class Motion:
-    @property
-    def is_normal(self) -> bool: ...
+@disjoint_base
+class SpeedLimit:
     @property
     def speed_limit_m_s(self) -> float: ...
     @property
     def valid_until(self) -> float: ...
     @property
     def reason(self) -> str | None: ...
+
+@final
+class Motion(SpeedLimit):
+    @property
+    def is_normal(self) -> bool: ...
 
 @final
 class Verdict:
@@ -59,15 +65,9 @@ class UntrustedNeighbour:
     def reason(self) -> str: ...
 
 @final
-class Surroundings:
-    @property
-    def speed_limit_m_s(self) -> float: ...
+class Surroundings(SpeedLimit):
     @property
     def untrusted(self) -> list[UntrustedNeighbour]: ...
-    @property
-    def valid_until(self) -> float: ...
-    @property
-    def reason(self) -> str | None: ...
 
 @final
 class Pose:
@@ -104,15 +104,9 @@ class Match:
     def __bool__(self) -> bool: ...
 
 @final
-class DetectionResult:
-    @property
-    def speed_limit_m_s(self) -> float: ...
+class DetectionResult(SpeedLimit):
     @property
     def matches(self) -> list[Match]: ...
-    @property
-    def valid_until(self) -> float: ...
-    @property
-    def reason(self) -> str | None: ...
 
 @final
 class Admission:
