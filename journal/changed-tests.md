@@ -15,7 +15,6 @@ existing scenarios and the limits of the field tests are unchanged. These checks
 | The two `asked_once_a_second` tests | Counted every message | Restored: exactly one request and one refresh a second | The refresh travels in the scheduled sync, and costs no frame. |
 | The gateway's `assert_deliveries` | Checked grants, chain signers and indexes | Restored | |
 | The promise check's malformed ID | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
-| Two ROS 2 holds | 20 s and 8 s | 3 s and 4 s | Shorter CI |
 | Unwritable state at a key rotation | Leases continue | Leases end | A trust bundle is stored before its use. |
 
 Also lost: the unit tests of the key poll's rate limit and timeouts, and the `--control` runs of the converted scripts.

@@ -92,7 +92,7 @@ def test_undecodable_zone_lasts_until_a_valid_one(start_robot: StartRobot) -> No
         robot.wait_for_limit(math.inf)
         writer.write(create_raw_string("kühlraum".encode("latin-1")))
         robot.wait_for_limit(CONSERVATIVE_SPEED_M_S)
-        robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 4)
+        robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 8)
 
 
 @pytest.mark.parametrize(
@@ -118,7 +118,7 @@ def test_malformed_neighbours_slow_the_robot_and_are_reported(
     wait_until(lambda: count_slowed_robots() == 0, "no robot is slowed", interval_s=0.5)
     contents.append(content)
     robot.wait_for_limit(CONSERVATIVE_SPEED_M_S)
-    robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 3)
+    robot.assert_limit_holds(CONSERVATIVE_SPEED_M_S, 20)
     wait_until(count_slowed_robots, "a gateway counts the robot", 30, 0.5)
     contents.append(b"[]")
     robot.wait_for_limit(math.inf)
