@@ -75,6 +75,20 @@ def test_offline_reader_admits_only_the_holder_at_its_door(workspace: Workspace)
     with pytest.raises(qlease.RejectedError):
         verifier.challenge_holder(public_key).verify_response(robot.client.export_lease(), 0, None)
 
+    def verify_delayed_response(delay_s: float) -> str:
+        check_scan(robot, 1)
+        time.sleep(0.05)
+        challenge = verifier.challenge_holder(public_key)
+        response = robot.client.answer_holder_challenge(challenge.message)
+        time.sleep(delay_s)
+        try:
+            return challenge.verify_response(response, 0, door).robot_id
+        except qlease.RejectedError as error:
+            return str(error)
+
+    wait_until(lambda: verify_delayed_response(0) == robot.robot_id)
+    wait_until(lambda: "can have left" in verify_delayed_response(0.6))
+
     challenge = verifier.challenge_holder(public_key)
     response = robot.client.answer_holder_challenge(challenge.message)
     workspace.revoke_robot(robot.robot_id)

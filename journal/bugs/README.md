@@ -24,13 +24,17 @@ mechanism or the release that had it is gone.
 - [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 
 ## Partly fixed (4)
+## Partly fixed (6)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
+- [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
 ## Fixed (372)
+## Fixed (370)
+## Fixed (375)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -128,6 +132,7 @@ mechanism or the release that had it is gone.
 - [The doctor passes a site whose published gateway address is dead](doctor-passes-dead-published-gateway.md)
 - [`doctor` passed gateways that were listed under the wrong site](doctor-passes-gateway-of-wrong-site.md)
 - [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
+- [A door without a network admitted a robot that had left it](door-admits-passing-robot.md)
 - [A gateway's IPv6 record kept a revoked robot at full speed until its lease expired](dual-stack-gateway-defeats-removal-notice.md)
 - [An ID that two neighbours showed was trusted (K1)](duplicate-id-trusted.md)
 - [An earlier admission of one robot holds back a saved revocation of many](earlier-admission-holds-saved-revocation.md)
@@ -192,6 +197,7 @@ mechanism or the release that had it is gone.
 - [`decision resend` does not name a reinstatement that a label change follows](label-hides-reversed-reinstatement.md)
 - [A label change hides a skipped retirement](label-hides-skipped-retirement.md)
 - [Long label text occupied a thread of the console](label-parsing-hangs-console.md)
+- [A larger declared error gave full speed outside all zones](large-error-enters-zone.md)
 - [`init cluster --backup` writes a genesis file that `init replica` refuses](large-genesis-blocks-recovery.md)
 - [A large read keeps a console from learning a key rotation](large-read-defers-epoch-requests.md)
 - [A large revocation over a slow link has an unknown outcome](large-revocation-times-out-on-slow-link.md)
@@ -216,6 +222,7 @@ mechanism or the release that had it is gone.
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
 - [One malformed ID hides a check's other neighbours from the contact list](malformed-id-hides-other-contacts.md)
+- [`set-map` accepted floors that no pose can be on](map-beyond-range-of-poses.md)
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)
 - [A mounted key file stopped the replica at the next rotation](mounted-key-file-stops-rotation.md)
 - [A note of two lines in another column fails a change](multiline-cell-fails-change.md)
@@ -289,6 +296,7 @@ mechanism or the release that had it is gone.
 - [A removal whose preview has no quorum is not saved, and the resend succeeds](resend-succeeds-for-unplanned-removal.md)
 - [An unsaved revocation had the exit code of a saved one](resend-succeeds-for-unsaved-revocation.md)
 - [One unknown ID voided a responder's revocation](responder-block-unknown-refuses-all.md)
+- [A restart without a lease forgot the policy's conservative speed](restart-forgets-policy-speed.md)
 - [A restarted gateway trusts a replaced replica's keys again (K8)](restarted-gateway-forgets-replaced-key.md)
 - [A restore omitted retired sites](restore-omits-retired-sites.md)
 - [A repeated restore reports a predecessor's retirement as skipped](restore-reports-retirement-of-predecessor.md)
@@ -313,6 +321,7 @@ mechanism or the release that had it is gone.
 - [The ROS 2 adapter starts a standing robot with a command that is 5 s old](ros2-forwards-expired-command.md)
 - [A full disk keeps the ROS 2 adapter from starting, so the robot cannot move](ros2-full-disk-prevents-start.md)
 - [A restart of the ROS 2 adapter on a full disk lifts an input limit](ros2-full-disk-restart-lifts-limit.md)
+- [The ROS 2 adapter ignored the covariances of yaw and velocity](ros2-ignores-yaw-covariance.md)
 - [A killed ROS 2 adapter forgets an input limit](ros2-kill-forgets-limit.md)
 - [The ROS 2 adapter drops a stop from a host whose clock lags](ros2-lagging-clock-drops-stop.md)
 - [An undecodable message ended the ROS 2 adapter](ros2-non-utf8-neighbours-crash.md)
@@ -369,6 +378,7 @@ mechanism or the release that had it is gone.
 - [Two replica tests failed under load](test-connects-before-replica-listens.md)
 - [`join-token create` left a usable token without a file or a name](token-create-full-disk.md)
 - [The warning about a removed operator's token suggests an invalid command](token-warning-suggests-invalid-command.md)
+- [A lift trusted the body at its second door](track-follows-jump-of-pose.md)
 - [Truncated logs were taken for torn writes, and the log forked](truncated-logs-lose-revocation.md)
 - [A site loses its leases if UDP fails just before an attestation](udp-failure-hides-lost-attestation.md)
 - [A deleted socket left the agent unreachable](unlinked-socket-leaves-agent-unreachable.md)

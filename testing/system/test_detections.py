@@ -16,6 +16,10 @@ def read_time_us() -> int:
     return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
 
 
+def create_pose(x: float, vx: float = 0) -> dict[str, object]:
+    return {"map": "floor-1", "x": x, "y": 0, "yaw": 0, "vx": vx, "vy": 0, "sigma_m": 0.03}
+
+
 def check_scan(
     agent: Agent, x: float, others: Sequence[float] = (), vx: float = 0, **fields: object
 ) -> Response:
@@ -23,7 +27,7 @@ def check_scan(
     request = {
         "time_us": read_time_us(),
         "zone": "dock",
-        "pose": {"map": "floor-1", "x": x, "y": 0, "yaw": 0, "vx": vx, "vy": 0, "sigma_m": 0.03},
+        "pose": create_pose(x, vx),
         "detections": [{"x": other - x, "y": 0, "sigma_m": 0.04} for other in others],
     }
     return agent.send_request("check_detections", **(request | fields))
@@ -76,6 +80,28 @@ def test_moving_robots_match_despite_a_wrong_wall_clock_and_a_restart(site: Clus
     wait_until(check_convoy, "both robots match")
     leader.restart_process()
     wait_until(check_convoy, "both robots match again")
+
+
+def test_robots_match_while_a_time_daemon_slews_at_its_limit(site: Cluster) -> None:
+    slewed, peer = site.enrol_agents("slewed", "peer")
+    slewed.environment |= OffsetClock(site.sandbox, loss_percent=0.1).environment
+    for agent in (slewed, peer):
+        agent.start_process()
+        agent.wait_for_lease()
+    matched_since_s = time.monotonic()
+
+    def has_lasting_match() -> bool:
+        nonlocal matched_since_s
+        time_us = read_time_us() - 100_000
+        responses = [
+            check_scan(slewed, 0, [2], time_us=time_us),
+            check_scan(peer, 2, [0], time_us=time_us),
+        ]
+        if list(map(list_matches, responses)) != [[("peer", None)], [("slewed", None)]]:
+            matched_since_s = time.monotonic()
+        return time.monotonic() > matched_since_s + 3
+
+    wait_until(has_lasting_match, "both robots match for 3 s")
 
 
 def test_delayed_poses_give_no_trust(site: Cluster) -> None:
@@ -135,7 +161,9 @@ def test_map_and_policy_apply_within_the_bounds_of_the_file(site: Cluster) -> No
     site.submit_change("site set-map north map.json")
     wait_until(lambda: "reason" not in check_scan(agent, 0, zone=None), "the map gives the zone")
     assert check_scan(agent, 4.9, zone=None)["reason"] == "zone_not_admitted"
-    assert check_scan(agent, -6, zone=None)["reason"] == "outside_zones"
+    for sigma_m in (0.03, 1):
+        pose = create_pose(-6) | {"sigma_m": sigma_m}
+        assert check_scan(agent, -6, zone=None, pose=pose)["reason"] == "outside_zones"
 
     def read_values() -> tuple[float, float]:
         speed_m_s = check_scan(agent, 0, [2])["speed_limit_m_s"]
@@ -152,6 +180,28 @@ def test_map_and_policy_apply_within_the_bounds_of_the_file(site: Cluster) -> No
     site.submit_change("robot revoke amr-1")
     wait_until(lambda: not agent.has_lease(), "the lease ends")
     assert agent.send_request("get_motion")["speed_limit_m_s"] == 0.35
+
+
+def test_policy_speed_outlasts_a_restart_without_a_lease_only_if_it_is_lower(site: Cluster) -> None:
+    (agent,) = site.start_agents("amr-1")
+    speed_file = agent.state_directory / "policy-speed.bin"
+
+    def read_speed() -> float | None:
+        return check_scan(agent, 0, [2]).get("speed_limit_m_s")
+
+    for speed_m_s, expected_m_s in [(0.1, 0.1), (0.4, 0.3)]:
+        speed_file.unlink(missing_ok=True)
+        site.submit_change("site set-policy north --conservative-speed-m-s", speed_m_s)
+        wait_until(speed_file.exists, "the agent stores the speed", 20)
+        assert read_speed() == speed_m_s
+        for process in (agent, *site.gateways):
+            process.kill_process()
+        agent.start_process()
+        wait_until(read_speed, "the agent answers")
+        assert read_speed() == agent.greeting["conservative_speed_m_s"] == expected_m_s
+        for gateway in site.gateways:
+            gateway.start_process()
+        agent.wait_for_lease()
 
 
 def test_observe_only_agent_and_doctor_show_an_understated_error(site: Cluster) -> None:

@@ -61,6 +61,7 @@ class Convoy:
     peer_id: str
     start_s: float = field(default_factory=time.time)
     scan_age_s: float = 0.06
+    velocity_variance: float = 0
     objects: list[tuple[Point, dict[str, float]]] = field(default_factory=list)
 
     def compute_distance_m(self, time_s: float) -> float:
@@ -69,7 +70,9 @@ class Convoy:
     def create_odometry(self) -> Odometry:
         now_s = time.time()
         pose = PoseWithCovariance(Pose(Point(self.compute_distance_m(now_s))))
-        twist = TwistWithCovariance(Twist(Vector3(SPEED_M_S)))
+        twist = TwistWithCovariance(
+            Twist(Vector3(SPEED_M_S)), [self.velocity_variance] + [0.0] * 35
+        )
         return Odometry(create_header("odom", now_s), "base_link", pose, twist)
 
     def create_scan(self) -> Detection3DArray:
@@ -145,16 +148,20 @@ def test_only_a_configured_class_limits_nothing(convoy: Convoy) -> None:
 def test_uncertain_input_slows_the_robot(convoy: Convoy) -> None:
     writer = convoy.robot.create_writer("amcl_pose", PoseWithCovarianceStamped, LATCHED_QOS)
 
-    def publish_variance(variance: float) -> None:
-        pose = PoseWithCovariance(covariance=[0.0] * 7 + [variance] + [0.0] * 28)
+    def publish_variance(variance: float, index: int = 7) -> None:
+        pose = PoseWithCovariance(covariance=[0.0] * index + [variance] + [0.0] * (35 - index))
         writer.write(PoseWithCovarianceStamped(create_header("map", 0), pose))
 
     convoy.wait_for_verdicts("no message on amcl_pose", CONSERVATIVE_SPEED_M_S)
     for variance, expected in [(0.04, "unmatched"), (math.nan, "covariance"), (-1, "covariance")]:
-        publish_variance(variance)
-        convoy.wait_for_verdicts(expected, CONSERVATIVE_SPEED_M_S)
-        publish_variance(0.0001)
-        convoy.wait_for_trust()
+        for index in (7, 35):
+            publish_variance(variance, index)
+            convoy.wait_for_verdicts(expected, CONSERVATIVE_SPEED_M_S)
+            publish_variance(0.0001)
+            convoy.wait_for_trust()
+    convoy.velocity_variance = math.nan
+    convoy.wait_for_verdicts("covariance", CONSERVATIVE_SPEED_M_S)
+    convoy.velocity_variance = 0
     for scan_age_s, expected in [(0.5, "stale_scan"), (-1, "from the nearest odometry")]:
         convoy.scan_age_s = scan_age_s
         convoy.wait_for_verdicts(expected, CONSERVATIVE_SPEED_M_S)

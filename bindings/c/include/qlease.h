@@ -192,7 +192,7 @@ typedef struct QleaseDoor {
   double x;
   // In metres.
   double y;
-  // Less than the separation of two robots.
+  // At most the separation of two robots.
   double radius_m;
 } QleaseDoor;
 
@@ -326,7 +326,7 @@ enum QleaseStatus qlease_answer_holder_challenge(const struct QleaseClient *clie
                                                  size_t capacity,
                                                  size_t *size);
 
-// Succeeds only if `response` comes from a robot that is admitted to `zone` now and was at `door`, and
+// Succeeds only if `response` comes from a robot that is admitted to `zone` now and is at `door`, and
 // stores that robot in `*admission`. If `door` is null, a relayed challenge passes. A challenge accepts
 // one attempt.
 enum QleaseStatus qlease_verify_holder(struct QleaseHolderChallenge *challenge,

@@ -43,7 +43,7 @@ pub struct QleaseDoor {
     pub x: f64,
     /// In metres.
     pub y: f64,
-    /// Less than the separation of two robots.
+    /// At most the separation of two robots.
     pub radius_m: f64,
 }
 
@@ -104,7 +104,7 @@ pub unsafe extern "C" fn qlease_answer_holder_challenge(
     })
 }
 
-/// Succeeds only if `response` comes from a robot that is admitted to `zone` now and was at `door`, and
+/// Succeeds only if `response` comes from a robot that is admitted to `zone` now and is at `door`, and
 /// stores that robot in `*admission`. If `door` is null, a relayed challenge passes. A challenge accepts
 /// one attempt.
 #[unsafe(no_mangle)]

@@ -70,7 +70,7 @@ impl HolderChallenge {
         self.0.get_message()
     }
 
-    /// Return the robot that sent `response`, if it is admitted to `zone` now and was at `door`, and
+    /// Return the robot that sent `response`, if it is admitted to `zone` now and is at `door`, and
     /// otherwise raise RejectedError. If `door` is None, a relayed challenge passes. A challenge accepts
     /// one attempt.
     #[pyo3(signature = (response, zone, door))]

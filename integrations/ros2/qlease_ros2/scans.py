@@ -5,6 +5,7 @@ import time
 from collections import deque
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 import qlease
@@ -55,6 +56,11 @@ class Scan:
     time_us: int
 
 
+class PoseSigmas(NamedTuple):
+    position_m: float = 0
+    yaw_rad: float = 0
+
+
 class ScanInput:
     def __init__(self, participant: DomainParticipant, options: ScanOptions) -> None:
         self._options = options
@@ -78,7 +84,7 @@ class ScanInput:
                 options.covariance_topic,
                 PoseWithCovarianceStamped,
                 INPUT_QOS_PROFILES,
-                lambda message: compute_sigma(message.pose.covariance),
+                lambda message: compute_pose_sigmas(message.pose.covariance),
             )
         self._last_scan: tuple[object, Scan] | None = None
 
@@ -94,11 +100,11 @@ class ScanInput:
         newest_odometry = self._odometry.read_value(now, timeout_s)
         message = self._detections.read_value(now, timeout_s) if self._detections else None
         # AMCL publishes its covariance only when the robot has moved.
-        sigma_m = self._covariance.read_value(now, math.inf) if self._covariance else 0
+        sigmas = self._covariance.read_value(now, math.inf) if self._covariance else PoseSigmas()
         source = message or newest_odometry
         if self._last_scan is None or self._last_scan[0] is not source:
             detections = list(message.detections) if message else []
-            self._last_scan = source, self._create_scan(now, source.header, detections, sigma_m)
+            self._last_scan = source, self._create_scan(now, source.header, detections, sigmas)
         return self._last_scan[1]
 
     def _store_odometry(self, message: Odometry) -> Odometry:
@@ -106,7 +112,7 @@ class ScanInput:
         return message
 
     def _create_scan(
-        self, now: float, header: Header, detections: Sequence[Detection3D], sigma_m: float
+        self, now: float, header: Header, detections: Sequence[Detection3D], sigmas: PoseSigmas
     ) -> Scan:
         options, stamp_s = self._options, get_stamp_s(header)
         odometry = min(self._history, key=lambda item: abs(get_stamp_s(item.header) - stamp_s))
@@ -123,8 +129,8 @@ class ScanInput:
         )
         to_map = to_map @ to_odometry
         if odometry_frame == options.map_frame:
-            sigma_m = max(sigma_m, compute_sigma(odometry.pose.covariance))
-        sigma_m = max(sigma_m, options.localisation_sigma_m)
+            sigmas = PoseSigmas(*map(max, sigmas, compute_pose_sigmas(odometry.pose.covariance)))
+        sigma_m = max(sigmas.position_m, options.localisation_sigma_m)
         linear = odometry.twist.twist.linear
         velocity = to_map[:3, :3] @ [linear.x, linear.y, linear.z]
         pose = qlease.Pose(
@@ -135,6 +141,11 @@ class ScanInput:
             vx=velocity[0],
             vy=velocity[1],
             sigma_m=sigma_m + EXTRAPOLATION_SIGMA_M_S2 * interval_s**2,
+            yaw_sigma_rad=sigmas.yaw_rad,
+            # The yaw turns the twist into the map's frame, so its error adds to the velocity's.
+            velocity_sigma_m_s=math.hypot(
+                compute_sigma(odometry.twist.covariance), *(velocity[:2] * sigmas.yaw_rad)
+            ),
         )
         world_matrices = {odometry_frame: to_odometry, options.map_frame: to_map}
 
@@ -170,6 +181,13 @@ def compute_sigma(covariance: Sequence[float]) -> float:
     if not (xx >= 0 and yy >= 0 and math.isfinite(xx + xy + yy)):
         raise ValueError(f"covariance is {xx}, {xy}, {yy}, expected finite variances of at least 0")
     return math.sqrt((xx + yy) / 2 + math.hypot((xx - yy) / 2, xy))
+
+
+def compute_pose_sigmas(covariance: Sequence[float]) -> PoseSigmas:
+    """Return the deviations of the position and the yaw, or raise ValueError."""
+    if not 0 <= (yaw_variance := covariance[-1]) < math.inf:
+        raise ValueError(f"covariance of the yaw is {yaw_variance}, expected finite and at least 0")
+    return PoseSigmas(compute_sigma(covariance), math.sqrt(yaw_variance))
 
 
 def extrapolate_pose(odometry: Odometry, interval_s: float) -> Matrix:

@@ -11,7 +11,7 @@ from .sandbox import Sandbox
 class OffsetClock:
     """The clocks of each process that starts with `environment`, which lose `loss_percent`."""
 
-    def __init__(self, sandbox: Sandbox, offset_s: int = 0, loss_percent: int = 0) -> None:
+    def __init__(self, sandbox: Sandbox, offset_s: int = 0, loss_percent: float = 0) -> None:
         self.offset_file = sandbox.directory / sandbox.create_name("clock")
         self.offset_file.touch()
         self.set_offset(offset_s)

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use qlease_core::ZoneId;
+use qlease_core::pose::COORDINATE_MAX_M;
 use qlease_core::site_map::{Floor, ZonePolygon};
 use qlease_registry::SiteSummary;
 use serde::Deserialize;
@@ -13,9 +14,6 @@ use serde_json::Value;
 
 /// The largest `zoneSet` file in bytes: 500 bytes of JSON for each vertex of the largest map.
 pub const ZONE_SET_SIZE_MAX: u64 = 8 << 20;
-
-/// The largest magnitude of a coordinate in metres.
-const COORDINATE_MAX_M: f64 = 2_000_000.0;
 
 /// Why a file gives no floor.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +24,7 @@ pub enum ZoneSetError {
     #[error("zone {0:?} encloses no area, expected at least 3 vertices that are not on one line")]
     NoArea(String),
     #[error(
-        "zone {zone:?} has the coordinate {value}, expected at most {COORDINATE_MAX_M} m from 0"
+        "zone {zone:?} has the coordinate {value}, expected metres and, as in a pose, at most {COORDINATE_MAX_M} from 0"
     )]
     CoordinateOutOfRange { zone: String, value: f64 },
 }
@@ -92,7 +90,10 @@ pub fn parse_zone_set(text: &str, site: &SiteSummary) -> Result<ParsedFloor, Zon
         }
     }
     Ok(ParsedFloor {
-        floor: Floor { map_id, polygons },
+        floor: Floor {
+            map_id: map_id.trim().into(),
+            polygons,
+        },
         unknown_zones,
     })
 }

@@ -30,7 +30,7 @@ fn policy_and_map_reach_leases_and_bad_input_changes_nothing() {
     cluster.run_for_json("zone create hall,ramp --site north");
     let message = json!({ "headerId": 1, "zoneSet": create_zone_set("ground", &["hall", "ramp"]) });
     cluster.write_file("ground.json", &format!("\u{feff}{message:#}\r\n"));
-    let upper = create_zone_set("upper", &["ramp", "slow-corner"]);
+    let upper = create_zone_set("upper ", &["ramp", "slow-corner"]);
     cluster.write_file("upper.json", &upper.to_string());
 
     cluster.run_for_json("site set-policy north --separation-m 0.7 --pose-period-ms 400 --yes");
@@ -53,6 +53,10 @@ fn policy_and_map_reach_leases_and_bad_input_changes_nothing() {
 
     let line = upper.to_string().replace("2.4", "0");
     cluster.write_file("line.json", &line);
+    cluster.write_file(
+        "millimetres.json",
+        &upper.to_string().replace("4.5", "45000"),
+    );
     cluster.write_file("order.json", r#"{"orderId": "1"}"#);
     cluster.write_file("array.json", &json!([upper]).to_string());
     let latin_file = cluster.directory.path().join("latin.json");
@@ -62,6 +66,7 @@ fn policy_and_map_reach_leases_and_bad_input_changes_nothing() {
         ("set-map north latin.json", 1, "save it as UTF-8"),
         ("set-map north upper.json", 3, "slow-corner"),
         ("set-map north line.json", 1, "encloses no area"),
+        ("set-map north millimetres.json", 1, "expected metres"),
         ("set-map north order.json", 1, "missing field `mapId`"),
         (
             "set-map north ground.json ground.json",

@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::{ErrorCode, LimitReason, NeighbourReason, PeerState, RequestError};
 use crate::surroundings::{CheckContext, validate_arguments};
 
+/// A pose this far from a zone counts as inside it, which closes the gaps between drawn polygons. It does
+/// not depend on the declared error, so a larger error never lifts a limit.
+const ZONE_TOLERANCE_M: f64 = 0.05;
+
 /// How fast the robot may move beside the objects of one scan.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DetectionResult {
@@ -216,7 +220,7 @@ impl CheckContext<'_> {
     }
 }
 
-/// Returns the zones, at least one, that the error bound of `pose` touches.
+/// Returns the zones that the error bound of `pose` touches, if `pose` itself is in one.
 fn locate_zones(
     state: &DetectionState,
     pose: &OwnPose,
@@ -227,11 +231,14 @@ fn locate_zones(
         .as_ref()
         .ok_or(LimitReason::MapUnavailable)?
         .locator;
-    let zones =
-        locator.find_touched_zones(&pose.map, [pose.x, pose.y], scan.get_position_bound_m());
-    zones
-        .filter(|zones| !zones.is_empty())
-        .ok_or(LimitReason::OutsideZones)
+    let find_zones = |radius_m| {
+        let zones = locator.find_touched_zones(&pose.map, [pose.x, pose.y], radius_m);
+        zones
+            .filter(|zones| !zones.is_empty())
+            .ok_or(LimitReason::OutsideZones)
+    };
+    find_zones(ZONE_TOLERANCE_M)?;
+    find_zones(scan.get_position_bound_m().max(ZONE_TOLERANCE_M))
 }
 
 #[cfg(test)]

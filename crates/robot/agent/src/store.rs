@@ -1,4 +1,4 @@
-//! The agent's files: its private key, the newest epoch, the pair keys and the site's map.
+//! The agent's files: its private key, the newest epoch, the pair keys, and the site's map and speed.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -11,6 +11,7 @@ use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
 };
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
+use qlease_core::site_policy::CONSERVATIVE_SPEED_RANGE_MM_S;
 use qlease_core::{Digest, RobotId, TrustBundle, codec};
 use qlease_robot::{PairKeyRecord, RobotKey};
 use serde::{Deserialize, Serialize};
@@ -19,10 +20,14 @@ use zeroize::Zeroizing;
 const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
 const SITE_MAP_FILE_NAME: &str = "site-map.bin";
+const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// The largest map with its format version.
 pub(crate) const ENCODED_SITE_MAP_SIZE_MAX: usize = 1 + SITE_MAP_SIZE_MAX;
+
+/// The format version and an optional speed.
+const POLICY_SPEED_FILE_SIZE_MAX: usize = 4;
 
 /// Above the size of the largest cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
@@ -119,16 +124,43 @@ impl StateDirectory {
 
     /// Reads the last map, which a lease must still authenticate.
     pub(crate) fn read_site_map(&self) -> Result<Option<SiteMap>, ConfigError> {
-        let path = self.path.join(SITE_MAP_FILE_NAME);
-        let bytes = allow_absent(read_file(&path, ENCODED_SITE_MAP_SIZE_MAX as u64))?;
-        let map = bytes.map(|bytes| codec::decode(&bytes, ENCODED_SITE_MAP_SIZE_MAX));
-        map.transpose()
-            .map_err(|error| ConfigError::from_message(&path, error))
+        self.read_value(SITE_MAP_FILE_NAME, ENCODED_SITE_MAP_SIZE_MAX, codec::decode)
     }
 
     pub(crate) fn write_site_map(&self, map: &SiteMap) -> Result<(), ConfigError> {
         let path = self.path.join(SITE_MAP_FILE_NAME);
         write_file(&path, &codec::encode(map), FileAccess::Private)
+    }
+
+    /// Reads the conservative speed of the last lease's policy, in millimetres a second.
+    pub(crate) fn read_policy_speed(&self) -> Result<Option<u16>, ConfigError> {
+        let speed_mm_s = self.read_value(
+            POLICY_SPEED_FILE_NAME,
+            POLICY_SPEED_FILE_SIZE_MAX,
+            codec::decode,
+        )?;
+        let is_valid = |speed_mm_s: &u16| CONSERVATIVE_SPEED_RANGE_MM_S.contains(speed_mm_s);
+        Ok(Option::flatten(speed_mm_s).filter(is_valid))
+    }
+
+    pub(crate) fn write_policy_speed(&self, speed_mm_s: Option<u16>) -> Result<(), ConfigError> {
+        let path = self.path.join(POLICY_SPEED_FILE_NAME);
+        write_file(&path, &codec::encode(&speed_mm_s), FileAccess::Private)
+    }
+
+    /// Decodes the file `file_name` of at most `size_max` bytes, if it exists.
+    fn read_value<T>(
+        &self,
+        file_name: &str,
+        size_max: usize,
+        decode: fn(&[u8], usize) -> Result<T, codec::DecodeError>,
+    ) -> Result<Option<T>, ConfigError> {
+        let path = self.path.join(file_name);
+        let bytes = allow_absent(read_file(&path, size_max as u64))?;
+        let value = bytes.map(|bytes| decode(&bytes, size_max));
+        value
+            .transpose()
+            .map_err(|error| ConfigError::from_message(&path, error))
     }
 
     /// Reads the pair keys. Those that were made with a previous key of the robot are omitted.

@@ -108,7 +108,7 @@ impl HolderChallenge {
         &self.message
     }
 
-    /// Verifies that `response` comes from a robot that is admitted to `zone` now and was at `door`.
+    /// Verifies that `response` comes from a robot that is admitted to `zone` now and is at `door`.
     /// Without a door, a relayed challenge passes. A challenge accepts one attempt.
     pub fn verify_response(
         &mut self,

@@ -1,13 +1,14 @@
 //! Recent scans in a frame that follows the robot's velocity instead of its localisation.
 //!
-//! Tracks compare scans in that frame, so neither the localisation error nor its jumps enter them.
+//! Tracks compare scans in that frame, so the localisation error does not enter them. A larger jump than
+//! that error allows ends the frame, because it may be a real displacement, such as to a second door's sensor.
 
 use alloc::vec::Vec;
 
 use qlease_core::MonotonicTime;
 
-use crate::Scan;
 use crate::vector::Vector;
+use crate::{GATE_SIGMA_COUNT, Scan};
 
 /// A detected robot in the odometry frame.
 #[derive(Clone, Copy, Debug, Default)]
@@ -76,6 +77,15 @@ impl PlacedScan {
             variance: scan.compute_variance(detection),
             index,
         }));
+    }
+
+    /// Returns whether the velocities since `earlier` and the declared errors explain the change of position.
+    pub(crate) fn is_continuous_with(&self, earlier: &Self) -> bool {
+        let drift_sigma_m = self.odometry.sigma_sum_m - earlier.odometry.sigma_sum_m;
+        let variance = self.map_variance + earlier.map_variance + drift_sigma_m * drift_sigma_m;
+        (self.map_offset - earlier.map_offset).compute_length()
+            <= self.odometry.error_sum_m - earlier.odometry.error_sum_m
+                + GATE_SIGMA_COUNT * libm::sqrt(variance)
     }
 }
 

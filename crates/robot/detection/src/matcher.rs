@@ -81,10 +81,15 @@ impl Matcher {
         }
         let previous = self.history.back().map(|previous| previous.odometry);
         let is_ordered = previous.is_none_or(|previous| previous.time <= scan.time);
-        let is_retained =
-            previous.is_none_or(|previous| previous.time + SCAN_SPACING_MIN <= scan.time);
         self.current
             .assign_scan(scan, previous.as_ref().filter(|_| is_ordered));
+        let is_continuous = |earlier| self.current.is_continuous_with(earlier);
+        if is_ordered && !self.history.back().is_none_or(is_continuous) {
+            self.history.clear();
+            self.tracks.iter_mut().for_each(Track::discard_matches);
+        }
+        let is_retained = (self.history.back())
+            .is_none_or(|previous| previous.odometry.time + SCAN_SPACING_MIN <= scan.time);
 
         let mut track_count = 0;
         for (peer, pose) in peers.filter(|(_, pose)| pose.pose.decode().map == scan.values.map) {

@@ -103,13 +103,17 @@ impl Track {
         if core::mem::replace(&mut self.is_replayed, true) {
             return false;
         }
-        self.match_count = 0;
+        self.discard_matches();
         for scan in scans {
             if let Search::Match(point) = self.find_point(scan, separation_m) {
                 self.add_match(scan.odometry, point);
             }
         }
         true
+    }
+
+    pub(crate) fn discard_matches(&mut self) {
+        self.match_count = 0;
     }
 
     /// Adds a result of [`Self::find_point`] that is later than all others.

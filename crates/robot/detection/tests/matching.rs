@@ -202,6 +202,30 @@ fn late_pose_is_tracked_through_earlier_scans_until_its_maximum_age() {
 }
 
 #[test]
+fn p6_track_does_not_follow_a_scan_from_another_position() {
+    let peer = Some(create_peer(&create_pose(1.0, 0.0), [0, 0]));
+    let (mut matcher, detections) = (Matcher::default(), [create_detection(1.0, 0.0)]);
+    let first_door = create_pose(0.0, 0.0);
+    for time_ms in (0..1400).step_by(100) {
+        let result = find_match(&mut matcher, time_ms, &first_door, &detections, peer);
+        assert_eq!(result, Some(0), "at {time_ms} ms");
+        for (delay_ms, y) in [(30, 0.7), (30, 1.5), (90, 0.7), (90, 1.5)] {
+            let (second_door, mut matcher) = (
+                OwnPose {
+                    y,
+                    ..first_door.clone()
+                },
+                matcher.clone(),
+            );
+            for time_ms in [time_ms + delay_ms, time_ms + 2 * delay_ms] {
+                let result = find_match(&mut matcher, time_ms, &second_door, &detections, peer);
+                assert_eq!(result, None, "at {time_ms} ms and {y} m");
+            }
+        }
+    }
+}
+
+#[test]
 fn invalid_input_is_refused_by_name() {
     let describe_error = |pose: OwnPose, detections: &[Detection]| {
         create_scan(0, &pose, detections).unwrap_err().to_string()

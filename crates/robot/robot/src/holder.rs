@@ -4,9 +4,11 @@
 //! that key, quorum time for a nonce that derives from the ciphertext, and the robot's pose, under a MAC
 //! with the secret. Only the key's holder can compute the MAC, so a copied lease fails. The nonce did
 //! not exist before the challenge, so quorum time plus the equipment's own timer bounds true time (R7),
-//! and an old lease fails. A relayed challenge gives a pose that is not at the door.
+//! and an old lease fails. A relayed challenge gives a pose that is not at the door, or from which the
+//! robot can have left it before the verification.
 
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hmac::{Hmac, KeyInit, Mac};
@@ -15,7 +17,9 @@ use ml_kem::ml_kem_512::EncapsulationKey;
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::lease::LEASE_SIZE_MAX;
-use qlease_core::pose::{GATE_SIGMA_COUNT, MapTag, POSITION_ROUNDING_M, Pose};
+use qlease_core::pose::{
+    GATE_SIGMA_COUNT, MapTag, POSITION_ROUNDING_M, Pose, VELOCITY_ROUNDING_M_S,
+};
 use qlease_core::{
     Digest, Lease, MonotonicTime, TimeCertificate, TimeNonce, TrustBundle, VerifiedLease,
     VerifyError,
@@ -44,7 +48,7 @@ pub struct Door {
     pub map: MapTag,
     /// Where the centre of a waiting robot is.
     pub position_m: [f64; 2],
-    /// Below the separation of two robots, it leaves no room for another at `position_m`.
+    /// Up to the separation of two robots, it leaves no room for another at `position_m`.
     pub radius_m: f64,
 }
 
@@ -64,6 +68,24 @@ pub enum HolderError {
     NoPose,
     #[error("the robot's pose, with its error bound, is not within the radius of the door")]
     NotAtDoor,
+    #[error("the robot can have left the radius of the door in the {age_ms} ms since its pose")]
+    PoseTooOld { age_ms: u128 },
+}
+
+/// A robot's pose, and its age when the robot responded.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AgedPose {
+    pose: Pose,
+    age_ms: u32,
+}
+
+impl AgedPose {
+    /// Dates the `pose` of `sample_time` for a response at `now`.
+    pub fn new(now: MonotonicTime, sample_time: MonotonicTime, pose: Pose) -> Self {
+        let age_us = now.saturating_duration_since(sample_time).as_micros();
+        let age_ms = age_us.div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        Self { pose, age_ms }
+    }
 }
 
 /// What a robot shows for one challenge.
@@ -73,8 +95,8 @@ pub struct HolderEvidence {
     pub lease: Lease,
     /// The answer to [`compute_time_nonce`].
     pub time: TimeCertificate,
-    /// The robot's current pose.
-    pub pose: Option<Pose>,
+    /// The robot's newest pose.
+    pub pose: Option<AgedPose>,
 }
 
 impl HolderEvidence {
@@ -124,7 +146,7 @@ impl HolderChallenge {
         &self.message
     }
 
-    /// Verifies that `response` comes from a robot that holds an unexpired lease and was at `door`.
+    /// Verifies that `response` comes from a robot that holds an unexpired lease and is at `door`.
     /// Without a door, a relayed challenge passes. The caller checks the site and the zone.
     pub fn verify_response(
         self,
@@ -146,32 +168,48 @@ impl HolderChallenge {
             .time
             .verify(bundle, compute_time_nonce(&self.message))?;
         let elapsed = now.saturating_duration_since(self.created_at);
-        let mut lease = evidence.lease.verify_at(
-            bundle,
-            creation_time + elapsed + elapsed / RATE_ERROR_DIVISOR,
-            now,
-        )?;
+        let elapsed = elapsed + elapsed / RATE_ERROR_DIVISOR;
+        let mut lease = evidence
+            .lease
+            .verify_at(bundle, creation_time + elapsed, now)?;
         let remaining = lease.valid_until.saturating_duration_since(now);
         lease.valid_until = lease.valid_until - remaining / RATE_ERROR_DIVISOR;
         if let Some(door) = door {
-            door.check_pose(&evidence.pose.ok_or(HolderError::NoPose)?)?;
+            let AgedPose { pose, age_ms } = evidence.pose.ok_or(HolderError::NoPose)?;
+            // The robot responded after the challenge, so the sum bounds the pose's age now.
+            door.check_pose(&pose, elapsed + Duration::from_millis(age_ms.into()))?;
         }
         Ok(lease)
     }
 }
 
 impl Door {
-    fn check_pose(&self, pose: &Pose) -> Result<(), HolderError> {
-        let values = pose.decode();
-        let distance_max_m =
-            self.radius_m - GATE_SIGMA_COUNT * values.position_sigma_m - POSITION_ROUNDING_M;
-        let [x, y] = [0, 1].map(|axis| values.position_m[axis] - self.position_m[axis]);
-        let is_inside = distance_max_m > 0.0
-            && distance_max_m.is_finite()
-            && x * x + y * y < distance_max_m * distance_max_m;
-        (values.map == self.map && is_inside)
+    /// Checks that the robot was inside from the sample of `pose` for `age_max`. The bound on its
+    /// distance is convex in the age, so both ends suffice.
+    fn check_pose(&self, pose: &Pose, age_max: Duration) -> Result<(), HolderError> {
+        if !self.contains_robot(pose, 0.0) {
+            return Err(HolderError::NotAtDoor);
+        }
+        let age_ms = age_max.as_millis();
+        self.contains_robot(pose, age_max.as_secs_f64())
             .then_some(())
-            .ok_or(HolderError::NotAtDoor)
+            .ok_or(HolderError::PoseTooOld { age_ms })
+    }
+
+    /// Returns whether the robot is provably inside `age_s` after the sample of `pose`.
+    fn contains_robot(&self, pose: &Pose, age_s: f64) -> bool {
+        let values = pose.decode();
+        let distance_max_m = self.radius_m
+            - (GATE_SIGMA_COUNT * values.position_sigma_m + POSITION_ROUNDING_M)
+            - (GATE_SIGMA_COUNT * values.velocity_sigma_m_s + VELOCITY_ROUNDING_M_S) * age_s
+            - values.acceleration_max_m_s2 * age_s * age_s / 2.0;
+        let [x, y] = [0, 1].map(|axis| {
+            values.position_m[axis] + values.velocity_m_s[axis] * age_s - self.position_m[axis]
+        });
+        values.map == self.map
+            && distance_max_m > 0.0
+            && distance_max_m.is_finite()
+            && x * x + y * y < distance_max_m * distance_max_m
     }
 }
 
@@ -206,6 +244,8 @@ mod tests {
         expiry_ms: u64,
         delay_ms: u64,
         pose: Option<(MapTag, f64, f64)>,
+        pose_age_ms: u64,
+        speed_m_s: f64,
     }
 
     fn run_exchange(
@@ -246,16 +286,17 @@ mod tests {
             times: times.collect(),
         };
         let pose = exchange.pose.map(|(map, x, position_sigma_m)| {
-            Pose::encode(&PoseValues {
+            let pose = Pose::encode(&PoseValues {
                 map,
                 position_m: [x, 2.0],
-                velocity_m_s: [0.0; 2],
+                velocity_m_s: [0.0, exchange.speed_m_s],
                 position_sigma_m,
                 velocity_sigma_m_s: 0.0,
                 acceleration_max_m_s2: 2.0,
                 neighbour_radius_m: 5.0,
-            })
-            .unwrap()
+            });
+            let now = MonotonicTime::from_millis(exchange.pose_age_ms);
+            AgedPose::new(now, MonotonicTime::ZERO, pose.unwrap())
         });
         let message = *create_challenge(exchange.challenge_seed).get_message();
         let response = HolderEvidence { lease, time, pose }
@@ -277,7 +318,31 @@ mod tests {
             expiry_ms: 1_002_050,
             delay_ms: 0,
             pose: Some((MapTag(1), 4.3, 0.03)),
+            pose_age_ms: 0,
+            speed_m_s: 0.0,
         };
+        // From the door's centre, 0.347 m remain for the velocity and the acceleration.
+        for (pose_age_ms, delay_ms, speed_m_s, is_inside) in [
+            (100, 450, 0.0, true),
+            (100, 500, 0.0, false),
+            (70, 0, 4.0, true),
+            (90, 0, 4.0, false),
+            (0, 90, -4.0, false),
+        ] {
+            let exchange = Exchange {
+                pose: Some((MapTag(1), 4.0, 0.03)),
+                pose_age_ms,
+                delay_ms,
+                speed_m_s,
+                ..valid
+            };
+            let result = run_exchange(&cluster, &exchange);
+            assert_eq!(
+                result.is_ok(),
+                is_inside,
+                "{pose_age_ms} ms, {delay_ms} ms: {result:?}"
+            );
+        }
         assert_eq!(
             run_exchange(&cluster, &valid),
             Ok(MonotonicTime::from_millis(1960))

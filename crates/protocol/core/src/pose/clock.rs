@@ -6,8 +6,8 @@
 //! own bound and the peer's echo enclose the true offset. A gateway can only delay a message, which
 //! raises a bound, and so widens the interval.
 //!
-//! A clock counts from a random origin. It takes a new one at each start, after a suspend, and when a
-//! time daemon slews it too fast. A bound from another origin is then off by a random time of up to 49
+//! A clock counts from a random origin, without a time daemon's slew. It takes a new origin at each start,
+//! after a suspend, and when the slew is so fast that it falsifies ages. A bound from another origin is then off by a random time of up to 49
 //! days, and is refused unless it falls inside the measured interval: once in 4 million for an interval
 //! of 1 s.
 
@@ -22,11 +22,13 @@ use crate::{Digest, MonotonicTime};
 /// No older pose is sent or identifies a detection, directly or through a track.
 pub const POSE_AGE_MAX: Duration = Duration::from_millis(1500);
 
-/// Two clocks drift apart by at most one part in this many. Each has an oscillator within 500 ppm, and
-/// the slew that [`PoseClock`] tolerates.
+/// Two clocks drift apart by at most one part in this many: twice what two oscillators of 500 ppm allow.
 const DRIFT_DIVISOR: u64 = 500;
-/// The tolerated slew in each [`SLEW_WINDOW`].
-const SLEW_MAX_US: u64 = 500;
+/// The tolerated slew, over at least [`SLEW_WINDOW`]. ntpd, and chrony as the playbook configures it,
+/// correct the frequency by up to 500 ppm, and the offset by as much again.
+const SLEW_MAX_PPM: u64 = 1500;
+/// An age is wrong by at most one part in this many, from both oscillators and both slews.
+const AGE_ERROR_DIVISOR: u64 = 1_000_000 / (2 * (500 + SLEW_MAX_PPM));
 const SLEW_WINDOW: Duration = Duration::from_secs(1);
 /// A longer time between two readings may have been a suspend, which the kernel measures only to 1 s.
 const READING_GAP_MAX: Duration = Duration::from_millis(1500);
@@ -74,6 +76,8 @@ pub struct PoseClock {
     started_at: MonotonicTime,
     read_at: MonotonicTime,
     slew_offset_us: Option<i64>,
+    /// The change of `slew_offset_us` since its first value.
+    slew_sum_us: i64,
     /// The start of the current slew window, and the slew offset at that time.
     slew_reference: Option<(MonotonicTime, i64)>,
     sample: Option<(MonotonicTime, Pose)>,
@@ -87,6 +91,7 @@ impl PoseClock {
             started_at: now,
             read_at: now,
             slew_offset_us: None,
+            slew_sum_us: 0,
             slew_reference: None,
             sample: None,
         }
@@ -94,7 +99,8 @@ impl PoseClock {
 
     /// Records how far a time daemon has slewed the monotonic clock, from any fixed origin.
     pub fn handle_slew(&mut self, offset_us: i64) {
-        self.slew_offset_us = Some(offset_us);
+        let previous_us = self.slew_offset_us.replace(offset_us);
+        self.slew_sum_us += offset_us - previous_us.unwrap_or(offset_us);
     }
 
     /// Sets the pose that the robot had at `sample_time`. A sample from the future is ignored, as is
@@ -104,6 +110,11 @@ impl PoseClock {
         if sample_time <= now && self.sample.is_none_or(|(time, _)| time <= sample_time) {
             self.sample = Some((sample_time, pose));
         }
+    }
+
+    /// Returns the newest pose with the time of its sample.
+    pub fn get_pose(&self) -> Option<(MonotonicTime, Pose)> {
+        self.sample
     }
 
     /// Returns whether the robot has a pose that is at most [`POSE_AGE_MAX`] old.
@@ -135,8 +146,10 @@ impl PoseClock {
     /// Takes a new origin if the clock may have left its drift bound since the last reading.
     fn advance_to(&mut self, now: MonotonicTime) {
         let slew = self.slew_offset_us.zip(self.slew_reference);
-        let has_slewed =
-            slew.is_some_and(|(offset, (_, start))| offset.abs_diff(start) > SLEW_MAX_US);
+        let has_slewed = slew.is_some_and(|(offset_us, (start, start_offset_us))| {
+            let window = now.saturating_duration_since(start).max(SLEW_WINDOW);
+            offset_us.abs_diff(start_offset_us) > window.as_millis() as u64 * SLEW_MAX_PPM / 1000
+        });
         let must_restart = has_slewed || now > self.read_at + READING_GAP_MAX;
         if must_restart {
             self.seed = Digest::compute("qlease/pose-clock", &self.seed);
@@ -160,7 +173,12 @@ impl PoseClock {
     /// Rounds down.
     fn convert_to_ms(&self, time: MonotonicTime) -> u32 {
         self.get_origin_ms()
-            .wrapping_add((time.as_micros() / 1000) as u32)
+            .wrapping_add(self.remove_slew(time).div_euclid(1000) as u32)
+    }
+
+    /// Returns `time` in microseconds, without the slew so far.
+    fn remove_slew(&self, time: MonotonicTime) -> i64 {
+        time.as_micros().cast_signed() - self.slew_sum_us
     }
 }
 
@@ -227,8 +245,9 @@ impl PairClock {
             self.bound = None;
             return None;
         }
-        let drift = Duration::from_micros(u64::from(age_max_ms + 1) * 1000 / DRIFT_DIVISOR);
-        let reading_time = MonotonicTime::from_millis(now.as_micros() / 1000);
+        let drift = Duration::from_micros(u64::from(age_max_ms + 1) * 1000 / AGE_ERROR_DIVISOR);
+        let reading_time =
+            now - Duration::from_micros(clock.remove_slew(now).rem_euclid(1000) as u64);
         let earliest_time = reading_time - Duration::from_millis(age_max_ms.into()) - drift;
         let latest_time = match u64::try_from(age_min_ms) {
             Ok(age_min_ms) => now.min(reading_time + drift - Duration::from_millis(age_min_ms)),
@@ -253,6 +272,8 @@ mod tests {
     struct Node {
         offset_us: u64,
         rate_error_ppm: i64,
+        /// Unlike the rate error, the node knows it.
+        slew_ppm: Option<i64>,
         clock: PoseClock,
         pair: PairClock,
     }
@@ -264,18 +285,28 @@ mod tests {
             Self {
                 offset_us,
                 rate_error_ppm,
+                slew_ppm: None,
                 clock: PoseClock::new(&[seed; 32], MonotonicTime(offset_us)),
                 pair: PairClock::default(),
             }
         }
 
         fn read_clock(&self, time_us: u64) -> MonotonicTime {
-            let error_us = time_us as i64 * self.rate_error_ppm / 1_000_000;
+            let error_us =
+                time_us as i64 * (self.rate_error_ppm + self.slew_ppm.unwrap_or(0)) / 1_000_000;
             MonotonicTime((self.offset_us + time_us).saturating_add_signed(error_us))
+        }
+
+        fn report_slew(&mut self, time_us: u64) {
+            if let Some(slew_ppm) = self.slew_ppm {
+                self.clock
+                    .handle_slew(time_us as i64 * slew_ppm / 1_000_000 - 123_456);
+            }
         }
 
         fn send_pose(&mut self, sample_us: u64, time_us: u64) -> Option<Message> {
             let (now, pose) = (self.read_clock(time_us), Pose::encode(&VALUES).unwrap());
+            self.report_slew(time_us);
             self.clock.set_pose(now, self.read_clock(sample_us), pose);
             Some((
                 self.clock.stamp_pose(now)?,
@@ -285,6 +316,7 @@ mod tests {
 
         fn receive_pose(&mut self, time_us: u64, (pose, echo): Message) -> Option<PeerPose> {
             let now = self.read_clock(time_us);
+            self.report_slew(time_us);
             self.pair.handle_pose(&mut self.clock, now, &pose, echo)
         }
     }
@@ -328,10 +360,12 @@ mod tests {
         fn interval_contains_the_sample_time_under_any_delay_and_drift(
             offsets_us in prop::array::uniform2(0..1_u64 << 44),
             rate_errors_ppm in prop::array::uniform2(prop_oneof![Just(-999_i64), Just(999), -999_i64..999]),
+            slews_ppm in prop::array::uniform2(prop_oneof![Just(0_i64), Just(-1400), Just(1400), -1400_i64..1400]),
             rounds in prop::collection::vec((50_000..700_000_u64, prop_oneof![0..3000_u64, 0..700_000_u64]), 2..60),
         ) {
             let mut first = Node::new(1, offsets_us[0], rate_errors_ppm[0]);
             let mut second = Node::new(2, offsets_us[1], rate_errors_ppm[1]);
+            [first.slew_ppm, second.slew_ppm] = slews_ppm.map(Some);
             let (mut time_us, mut is_first_round) = (1_400_000, true);
             for (gap_us, delay_us) in rounds {
                 let pose = exchange_poses(&mut first, &mut second, time_us, delay_us);

@@ -32,7 +32,7 @@ pub(super) struct SharedAgent {
     /// Wakes the UDP task, which sends the first datagrams and publishes the new state.
     pub(super) contacts_changed: Notify,
     /// Wakes the storage task.
-    pub(super) epoch_changed: Notify,
+    pub(super) storage_due: Notify,
     /// False from a change of epoch until the storage task has made it durable.
     pub(super) is_epoch_stored: watch::Sender<bool>,
     pub(super) relay: SocketRelay,
@@ -67,7 +67,7 @@ impl SharedAgent {
                 time: now,
             },
             contacts_changed: Notify::new(),
-            epoch_changed: Notify::new(),
+            storage_due: Notify::new(),
             is_epoch_stored: watch::Sender::new(true),
             relay,
             holder: Holder {
@@ -86,6 +86,7 @@ impl SharedAgent {
                 site_map: SiteMapCache::new(generate_integer()),
                 reporter,
                 scans: ScanState::default(),
+                policy_speed_mm_s: None,
                 configured_speeds_m_s: [config.robot.conservative_speed_m_s; 2],
                 slew_offset_us: qlease_clock::read_slew_offset_us(),
             }),
@@ -278,6 +279,8 @@ pub(super) struct Agent {
     pub(super) conservative_speed_m_s: f64,
     /// The conservative speed in the robot's file, and the most to which a policy may raise it.
     configured_speeds_m_s: [f64; 2],
+    /// The conservative speed in the last policy. It outlasts a restart and the robot core.
+    pub(super) policy_speed_mm_s: Option<u16>,
     pub(super) scans: ScanState,
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
@@ -291,6 +294,7 @@ pub(super) struct Agent {
 pub(super) struct Outputs {
     pub(super) transmits: Vec<Transmit>,
     pub(super) has_new_epoch: bool,
+    pub(super) has_new_policy_speed: bool,
     pub(super) timeout: MonotonicTime,
 }
 
@@ -327,16 +331,22 @@ impl Agent {
         self.setup.gateways.clone_from(&config.gateways);
     }
 
-    /// Applies the policy of the newest lease within the bounds of the robot's file.
+    /// Applies the policy of the newest lease within the bounds of the robot's file. Before the first
+    /// lease, the last policy may be outdated or another site's, so it can only lower the speed.
     fn apply_policy(&mut self) {
-        let policy = self.robot.get_site_policy().copied().unwrap_or_default();
-        let [speed_m_s, speed_max_m_s] = self.configured_speeds_m_s;
-        let policy_speed_m_s = policy
-            .conservative_speed_mm_s
+        let policy = self.robot.get_site_policy().copied();
+        let [speed_m_s, mut speed_max_m_s] = self.configured_speeds_m_s;
+        match policy {
+            Some(policy) => self.policy_speed_mm_s = policy.conservative_speed_mm_s,
+            None => speed_max_m_s = speed_m_s,
+        }
+        let policy_speed_m_s = self
+            .policy_speed_mm_s
             .map(|speed| f64::from(speed) / 1000.0);
         self.conservative_speed_m_s =
             policy_speed_m_s.map_or(speed_m_s, |speed| speed.min(speed_max_m_s));
-        self.scans.apply_policy(&policy, self.site_map.get_map());
+        self.scans
+            .apply_policy(&policy.unwrap_or_default(), self.site_map.get_map());
     }
 
     pub(super) fn handle_datagram(
@@ -390,6 +400,7 @@ impl Agent {
                 request.selection,
             );
         }
+        let previous_speed_mm_s = self.policy_speed_mm_s;
         self.apply_policy();
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
@@ -412,6 +423,7 @@ impl Agent {
         Outputs {
             transmits: std::iter::from_fn(|| self.robot.poll_transmit()).collect(),
             has_new_epoch,
+            has_new_policy_speed: self.policy_speed_mm_s != previous_speed_mm_s,
             timeout,
         }
     }

@@ -8,8 +8,9 @@ use futures::future::select_ok;
 use qlease_clock::read_monotonic_time;
 use qlease_core::radio::{Download, Query};
 use qlease_core::{TimeCertificate, codec};
+use qlease_detection::SCAN_AGE_MAX;
 use qlease_robot::RobotKey;
-use qlease_robot::holder::{HolderEvidence, MESSAGE_SIZE, compute_time_nonce};
+use qlease_robot::holder::{AgedPose, HolderEvidence, MESSAGE_SIZE, compute_time_nonce};
 
 use super::agent::{SharedAgent, export_lease};
 use crate::discovery::DiscoveryClient;
@@ -61,7 +62,9 @@ impl Holder {
         let evidence = HolderEvidence {
             lease: export_lease(&agent.robot, now)?,
             time,
-            pose: agent.scans.get_current_pose(now),
+            pose: (agent.robot.get_pose())
+                .filter(|&(sample_time, _)| now < sample_time + SCAN_AGE_MAX)
+                .map(|(sample_time, pose)| AgedPose::new(now, sample_time, pose)),
         };
         Ok(evidence.encode_response(&self.key, message))
     }

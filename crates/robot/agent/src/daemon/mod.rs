@@ -106,6 +106,10 @@ async fn run_daemon(
         &config,
         relay.clone(),
     ));
+    agent.lock().policy_speed_mm_s = state.read_policy_speed().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read the policy's speed, so the file's applies until a lease");
+        None
+    });
     agent.lock().apply_config(&config);
     match state.read_site_map() {
         Ok(map) => map
@@ -216,7 +220,9 @@ async fn drive_robot(
         let outputs = agent.lock().advance_time(read_clocks());
         if outputs.has_new_epoch {
             agent.is_epoch_stored.send_replace(false);
-            agent.epoch_changed.notify_one();
+        }
+        if outputs.has_new_epoch || outputs.has_new_policy_speed {
+            agent.storage_due.notify_one();
         }
         for transmit in outputs.transmits {
             // Sends fail while the interface is down during roaming, and the core retries. Waiting

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::floor_plan::convert_to_mm;
-use qlease_core::pose::Pose;
 use qlease_core::site_map::SiteMap;
 use qlease_core::{Digest, MonotonicTime, SitePolicy};
 use qlease_detection::{DetectionSettings, Matcher, SCAN_AGE_MAX, Scan};
@@ -84,8 +83,6 @@ pub(super) struct ScanState {
     totals: DetectionStatus,
     /// The time of the last check, and whether it had a cause for a limit.
     last_check: Option<(MonotonicTime, bool)>,
-    /// The time and the pose of the last scan.
-    last_pose: Option<(MonotonicTime, Pose)>,
     checked_duration: Duration,
     limited_duration: Duration,
     logged_at: MonotonicTime,
@@ -121,9 +118,6 @@ impl ScanState {
             self.checked_duration += duration;
             self.limited_duration += duration * u32::from(was_limited);
         }
-        if scan.is_current(now) {
-            self.last_pose = Some((scan.get_time(), scan.get_pose()));
-        }
         let totals = &mut self.totals;
         totals.scan_count += 1;
         totals.stale_scan_count += u64::from(result.reason == Some(LimitReason::StaleScan));
@@ -132,13 +126,6 @@ impl ScanState {
                 u64::from(detection.class.is_robot() && scan.is_near(detection));
             totals.unmatched_count += u64::from(entry.reason == Some(NeighbourReason::Unmatched));
         }
-    }
-
-    /// Returns the pose of the last scan, unless that is stale.
-    pub(super) fn get_current_pose(&self, now: MonotonicTime) -> Option<Pose> {
-        self.last_pose
-            .filter(|(time, _)| now < *time + SCAN_AGE_MAX)
-            .map(|(_, pose)| pose)
     }
 
     /// Returns the measurements, once there has been a scan.

@@ -125,7 +125,7 @@ impl SetupTask<'_> {
             self.resolvers.send(resolver).ok();
         }
         self.agent.contacts_changed.notify_one();
-        self.agent.epoch_changed.notify_one();
+        self.agent.storage_due.notify_one();
         self.active_config = config;
     }
 

@@ -1,4 +1,4 @@
-//! Stores the newest epoch, the pair keys and the site's map.
+//! Stores the newest epoch, the pair keys, and the site's map and conservative speed.
 //!
 //! After a change of epoch the agent reads no datagram until the new bundle is stored, so that no restart
 //! returns to keys that it has stopped trusting (R11). Otherwise a faulty disk never delays a renewal.
@@ -39,6 +39,7 @@ struct Snapshot {
     has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
     site_map: Option<(Digest, Arc<SiteMap>)>,
+    policy_speed_mm_s: Option<u16>,
 }
 
 impl StateWriter {
@@ -57,7 +58,7 @@ impl StateWriter {
         }
     }
 
-    /// Writes changes after each epoch change, periodically, and when `shutdown` completes.
+    /// Writes changes after each change of epoch or speed, periodically, and when `shutdown` completes.
     /// Sets `is_epoch_stored` once the robot's bundle is durable.
     pub(super) async fn persist_state(
         mut self,
@@ -80,7 +81,7 @@ impl StateWriter {
             };
             tokio::select! {
                 () = &mut shutdown => is_running = false,
-                () = agent.epoch_changed.notified() => {}
+                () = agent.storage_due.notified() => {}
                 () = tokio::time::sleep(interval) => {}
             }
             let current = create_snapshot(agent);
@@ -132,6 +133,11 @@ impl StateWriter {
     }
 
     fn write_changes(&mut self, current: Snapshot) -> Result<(), ConfigError> {
+        if current.policy_speed_mm_s != self.stored.policy_speed_mm_s {
+            self.directory
+                .write_policy_speed(current.policy_speed_mm_s)?;
+            self.stored.policy_speed_mm_s = current.policy_speed_mm_s;
+        }
         if current.pair_keys != self.stored.pair_keys {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
@@ -153,6 +159,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
     let robot = &agent.robot;
     Snapshot {
         site_map: agent.site_map.held.clone(),
+        policy_speed_mm_s: agent.policy_speed_mm_s,
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),
         pair_keys: robot.export_pair_keys().collect(),

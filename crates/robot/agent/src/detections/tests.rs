@@ -193,7 +193,7 @@ fn only_configured_classes_limit_and_observe_only_mode_limits_nothing() {
 #[test]
 fn uncertain_time_or_zone_gives_the_limit_and_no_trust() {
     type Change = fn(&mut Fixture);
-    let cases: [(Change, &str, &str); 7] = [
+    let cases: [(Change, &str, &str); 8] = [
         (
             |fixture| fixture.time = NOW - SCAN_AGE_MAX,
             "stale_scan",
@@ -216,6 +216,11 @@ fn uncertain_time_or_zone_gives_the_limit_and_no_trust() {
         ),
         (
             |fixture| fixture.pose.y = 9.2,
+            "outside_zones",
+            "zone_unknown",
+        ),
+        (
+            |fixture| (fixture.pose.y, fixture.pose.sigma_m) = (9.1, 0.04),
             "outside_zones",
             "zone_unknown",
         ),

@@ -52,6 +52,11 @@ impl Robot {
         self.peers.pose_clock.set_pose(now, sample_time, pose);
     }
 
+    /// Returns the newest argument of [`Self::set_pose`] with the time of its sample.
+    pub fn get_pose(&self) -> Option<(MonotonicTime, Pose)> {
+        self.peers.pose_clock.get_pose()
+    }
+
     /// Sends the next syncs to another gateway. The application calls it while a detection stays
     /// unmatched, which is the only sign of a gateway that withholds introductions or poses.
     pub fn try_next_gateway(&mut self, now: MonotonicTime) {
