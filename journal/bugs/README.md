@@ -23,8 +23,7 @@ mechanism or the release that had it is gone.
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 
-## Partly fixed (4)
-## Partly fixed (6)
+## Partly fixed (5)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
@@ -32,9 +31,7 @@ mechanism or the release that had it is gone.
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (372)
-## Fixed (370)
-## Fixed (375)
+## Fixed (379)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -131,8 +128,8 @@ mechanism or the release that had it is gone.
 - [`doctor` stops warning about a removed key's join token once the name is reused](doctor-misses-token-of-replaced-key.md)
 - [The doctor passes a site whose published gateway address is dead](doctor-passes-dead-published-gateway.md)
 - [`doctor` passed gateways that were listed under the wrong site](doctor-passes-gateway-of-wrong-site.md)
-- [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A door without a network admitted a robot that had left it](door-admits-passing-robot.md)
+- [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A gateway's IPv6 record kept a revoked robot at full speed until its lease expired](dual-stack-gateway-defeats-removal-notice.md)
 - [An ID that two neighbours showed was trusted (K1)](duplicate-id-trusted.md)
 - [An earlier admission of one robot holds back a saved revocation of many](earlier-admission-holds-saved-revocation.md)
@@ -166,6 +163,7 @@ mechanism or the release that had it is gone.
 - [A gateway loses the contact reports that it has not written](gateway-loses-unwritten-contacts.md)
 - [A new gateway counted the robots of its predecessor as silent](gateway-replacement-reports-robots-silent.md)
 - [A new gateway list made robots distrust each other](gateway-replacement-splits-site.md)
+- [Restarting one of two gateways slowed robots that use detections](gateway-restart-ends-matches.md)
 - [Restarting one gateway on a thin uplink ends the leases of the other](gateway-restart-fills-uplink.md)
 - [A gateway's restart loses its contact reports](gateway-restart-loses-contacts.md)
 - [A faulty gateway took over a session at a gateway behind NAT (K5)](gateway-takes-over-session-behind-nat.md)

@@ -104,6 +104,26 @@ def test_robots_match_while_a_time_daemon_slews_at_its_limit(site: Cluster) -> N
     wait_until(has_lasting_match, "both robots match for 3 s")
 
 
+def test_restart_of_one_gateway_leaves_robots_matched(site: Cluster) -> None:
+    agents = site.start_agents(*(f"amr-{index}" for index in range(6)))
+
+    def measure_limited_share(duration_s: float) -> float:
+        limits, deadline_s = [], time.monotonic() + duration_s
+        while time.monotonic() < deadline_s:
+            for x, agent in enumerate(agents):
+                others = [other for other in range(len(agents)) if other != x]
+                limits.append(check_scan(agent, x, others)["speed_limit_m_s"] is not None)
+            time.sleep(0.05)
+        return sum(limits) / len(limits)
+
+    wait_until(lambda: measure_limited_share(1) == 0, "all robots match")
+    shares = []
+    for gateway in site.gateways * 2:
+        gateway.restart_process()
+        shares.append(measure_limited_share(8))
+    assert sum(shares) / len(shares) < 0.02, shares
+
+
 def test_delayed_poses_give_no_trust(site: Cluster) -> None:
     proxy = UdpProxy(site.sandbox, *(gateway.port for gateway in site.gateways))
     observer, peer = site.start_agents("observer", "peer")

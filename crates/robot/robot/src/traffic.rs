@@ -40,6 +40,8 @@ pub(crate) struct TrafficControl {
     open_gateways: GatewayIndexes,
     /// The primary gateway, unless only others are open.
     preferred_gateway: usize,
+    /// A restarted gateway, and when it becomes the preferred one again.
+    deferred_return: Option<(usize, MonotonicTime)>,
     /// The open gateway with the lowest address.
     pub(crate) common_gateway: Option<usize>,
     /// The misses of all gateways. It decays only with each sync period.
@@ -60,6 +62,7 @@ impl TrafficControl {
             estimates: smallvec::smallvec![GatewayEstimate::default(); gateway_count],
             open_gateways: GatewayIndexes::new(),
             preferred_gateway,
+            deferred_return: None,
             common_gateway: None,
             recent_miss_count: 0.0,
             exchanges: TokenBucket::default(),
@@ -77,7 +80,7 @@ impl TrafficControl {
             .find_index(self.preferred_gateway)
             .unwrap_or(random_gateway);
         self.open_gateways.clear();
-        self.common_gateway = None;
+        (self.common_gateway, self.deferred_return) = (None, None);
         (self.unanswered_since, self.unanswered_count) = (None, 0);
     }
 
@@ -100,6 +103,23 @@ impl TrafficControl {
         }
         self.open_gateways = gateways;
         true
+    }
+
+    /// Keeps the primary until `time`, if the robot would return to the restarted `gateway` now.
+    pub(crate) fn defer_return(&mut self, gateway: usize, time: MonotonicTime) {
+        if self.preferred_gateway == gateway && self.get_primary() != gateway {
+            self.preferred_gateway = self.get_primary();
+            self.deferred_return = Some((gateway, time));
+        }
+    }
+
+    /// Ends [`Self::defer_return`] if that is due, which spreads the load again.
+    pub(crate) fn finish_return(&mut self, now: MonotonicTime) {
+        if let Some((gateway, _)) = self.deferred_return.take_if(|(_, time)| *time <= now)
+            && !self.is_suspected(gateway)
+        {
+            self.preferred_gateway = gateway;
+        }
     }
 
     /// Returns the gateway that gets scheduled syncs and first requests.

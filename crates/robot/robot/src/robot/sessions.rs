@@ -18,6 +18,7 @@ use crate::traffic::GatewayIndexes;
 impl Robot {
     /// Sends the hellos and empty syncs that are due.
     pub(super) fn maintain_sessions(&mut self, now: MonotonicTime) {
+        self.renewal.channel.traffic.finish_return(now);
         for gateway in 0..self.renewal.channel.links.len() {
             while self.renewal.channel.links[gateway].session.due_time <= now {
                 let Channel { links, traffic, .. } = &mut self.renewal.channel;
@@ -76,6 +77,11 @@ impl Robot {
                 });
                 if had_unpinned_key && !session.has_unpinned_key() {
                     self.peers.reset_notice_source(gateway);
+                }
+                // A restarted gateway introduces no robot that has yet to open a session with it.
+                if self.peers.pose_clock.has_pose(now) {
+                    let traffic = &mut self.renewal.channel.traffic;
+                    traffic.defer_return(gateway, now + 2 * IDLE_SESSION_INTERVAL + HELLO_SPREAD);
                 }
             }
             HandshakeReply::UnknownSession { .. } => self.begin_session_close(now, gateway),
