@@ -9,4 +9,4 @@
 - **Fix:** The response has the pose's age, to which the equipment adds its own timer. The robot must be provably inside for all of that time,
   by its velocity and its acceleration bound. The second copy is gone.
 - **Cost:** A standing robot needs 0.16 m of the radius at once, 0.28 m after 0.3 s and 0.57 m after 0.6 s, with a sigma of 3 cm and the default settings.
-- **Test:** `only_the_current_holder_at_the_door_is_admitted` in `holder.rs`, and `test_offline_reader_admits_only_the_holder_at_its_door`.
+- **Test:** `robot_that_can_have_left_the_door_is_refused` in `holder.rs`, and `test_offline_reader_admits_only_the_holder_at_its_door`.

@@ -307,20 +307,21 @@ mod tests {
             .valid_until)
     }
 
+    const VALID_EXCHANGE: Exchange = Exchange {
+        presented_key: 1,
+        responding_key: 1,
+        challenge_seed: 1,
+        time_seed: 1,
+        expiry_ms: 1_002_050,
+        delay_ms: 0,
+        pose: Some((MapTag(1), 4.3, 0.03)),
+        pose_age_ms: 0,
+        speed_m_s: 0.0,
+    };
+
     #[test]
-    fn only_the_current_holder_at_the_door_is_admitted() {
+    fn robot_that_can_have_left_the_door_is_refused() {
         let cluster = TestCluster::new(1);
-        let valid = Exchange {
-            presented_key: 1,
-            responding_key: 1,
-            challenge_seed: 1,
-            time_seed: 1,
-            expiry_ms: 1_002_050,
-            delay_ms: 0,
-            pose: Some((MapTag(1), 4.3, 0.03)),
-            pose_age_ms: 0,
-            speed_m_s: 0.0,
-        };
         // From the door's centre, 0.347 m remain for the velocity and the acceleration.
         for (pose_age_ms, delay_ms, speed_m_s, is_inside) in [
             (100, 450, 0.0, true),
@@ -334,7 +335,7 @@ mod tests {
                 pose_age_ms,
                 delay_ms,
                 speed_m_s,
-                ..valid
+                ..VALID_EXCHANGE
             };
             let result = run_exchange(&cluster, &exchange);
             assert_eq!(
@@ -343,6 +344,12 @@ mod tests {
                 "{pose_age_ms} ms, {delay_ms} ms: {result:?}"
             );
         }
+    }
+
+    #[test]
+    fn only_the_current_holder_at_the_door_is_admitted() {
+        let cluster = TestCluster::new(1);
+        let valid = VALID_EXCHANGE;
         assert_eq!(
             run_exchange(&cluster, &valid),
             Ok(MonotonicTime::from_millis(1960))
