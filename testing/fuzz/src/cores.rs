@@ -6,10 +6,12 @@
 use std::sync::{LazyLock, OnceLock};
 
 use qlease_core::exposure::{Completeness, ContactAcknowledgement, ContactReport, RobotIdHash};
+use qlease_core::grant_table::GrantChange;
 use qlease_core::radio::Membership;
 use qlease_core::session::{
     Delivery, DeliveryItem, Schedule, SessionKey, SessionReply, SessionRequest, SyncItem, SyncKind,
-    decode_unverified_reply, decode_unverified_request,
+    TableCursor, TablePart, TableReply, TableRequest, decode_unverified_reply,
+    decode_unverified_request,
 };
 use qlease_core::{GrantIndex, WallTime};
 use qlease_dst::{Node, Recording};
@@ -56,6 +58,12 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
         let mut datagram = Vec::new();
         let (peer, site_version) = (membership.grant.robot.clone(), membership.site_version);
         let items = vec![
+            DeliveryItem::Table(TableReply::Part(TablePart {
+                cursor: TableCursor::default(),
+                site_version,
+                is_last: true,
+                changes: vec![GrantChange::Set(membership.grant.clone())],
+            })),
             DeliveryItem::Grant(membership),
             DeliveryItem::Removed { peer, site_version },
             DeliveryItem::Schedule(Schedule {
@@ -98,6 +106,10 @@ fn create_pose_sample(node: Node, index: usize) -> Option<Vec<u8>> {
     sync.proofs.as_mut()?.set.pose = borsh::from_slice(&[1; 23]).ok();
     sync.kind = SyncKind::Scheduled;
     sync.items.push(SyncItem::LookUp(GrantIndex(1)));
+    sync.items.push(SyncItem::Table(TableRequest {
+        cursor: TableCursor::default(),
+        grant_count_max: 100,
+    }));
     Some(find_session_key(node, index)?.encode_request(header, &SessionRequest::Sync(sync)))
 }
 

@@ -36,6 +36,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<GatewayMessage>(input)
         | check_round_trip::<FeedDatagram>(input)
         | check_round_trip::<qlease_core::zone_names::ZoneTable>(input)
+        | check_round_trip::<qlease_core::GrantTable>(input)
         | check_round_trip::<LeaseUpdate>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)
@@ -64,6 +65,7 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
 pub(crate) fn create_datagram_samples() -> Vec<Vec<u8>> {
     let objects = [
         LEASE.encode(),
+        codec::encode(&(LEASE.certificate.header.version, vec![&LEASE.grant])),
         codec::encode(&TestCluster::new(1).advance_epoch()),
     ];
     list_recorded_messages()

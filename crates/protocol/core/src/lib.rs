@@ -32,6 +32,7 @@ pub mod fixtures;
 pub mod floor_plan;
 mod fn_dsa;
 pub mod grant;
+pub mod grant_table;
 pub mod header;
 pub mod id;
 pub mod join;
@@ -63,6 +64,7 @@ pub use digest::Digest;
 pub use epoch::{Closing, ClosingStatement, EpochChange};
 pub use error::VerifyError;
 pub use grant::{Grant, ZoneSet};
+pub use grant_table::GrantTable;
 pub use header::{RemovalSet, SiteHeader};
 pub use id::{
     ClusterId, Epoch, GrantIndex, Height, ReplicaId, RobotId, SiteId, SiteVersion, ZoneId,

@@ -11,6 +11,7 @@ mod forwarding;
 mod handshake;
 mod proof;
 pub mod sync;
+mod table;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -27,6 +28,7 @@ pub use self::sync::{
     RelayTimestamp, SYNC_PERIOD_MAX, Sync, SyncItem, SyncKind, TaggedProofSet,
     divide_renewal_interval,
 };
+pub use self::table::{TableCursor, TablePart, TableReply, TableRequest};
 use crate::exposure::ContactReport;
 use crate::radio::Request;
 

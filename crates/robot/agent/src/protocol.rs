@@ -330,6 +330,9 @@ pub struct Status {
     pub slowdown_duration_ms: u64,
     /// Completed key exchanges.
     pub key_exchange_count: u64,
+    /// The site version of the grant table in use. Without one, each new peer costs a Merkle path.
+    #[serde(default)]
+    pub grant_table_version: Option<SiteVersion>,
     /// Why the state directory cannot be written, if it cannot.
     pub storage_error: Option<String>,
     /// The site and gateways in use.

@@ -1,4 +1,4 @@
-//! The agent's files: its private key, the newest epoch, the pair keys, and the site's map and speed.
+//! The agent's files: its private key, the newest epoch, the pair keys, and the site's grants, map and speed.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -12,7 +12,7 @@ use qlease_config::{
 };
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
 use qlease_core::site_policy::CONSERVATIVE_SPEED_RANGE_MM_S;
-use qlease_core::{Digest, RobotId, TrustBundle, codec};
+use qlease_core::{Digest, GrantTable, RobotId, TrustBundle, codec};
 use qlease_robot::{PairKeyRecord, RobotKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
@@ -21,6 +21,7 @@ const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
 const SITE_MAP_FILE_NAME: &str = "site-map.bin";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
+const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// The largest map with its format version.
@@ -31,6 +32,9 @@ const POLICY_SPEED_FILE_SIZE_MAX: usize = 4;
 
 /// Above the size of the largest cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
+
+/// Above the size of the largest table whose grants all have the maximum size.
+const GRANT_TABLE_FILE_SIZE_MAX: usize = 8 << 20;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -146,6 +150,21 @@ impl StateDirectory {
     pub(crate) fn write_policy_speed(&self, speed_mm_s: Option<u16>) -> Result<(), ConfigError> {
         let path = self.path.join(POLICY_SPEED_FILE_NAME);
         write_file(&path, &codec::encode(&speed_mm_s), FileAccess::Private)
+    }
+
+    /// Reads the last grant table, whose root a lease must still authenticate. Without a file it is empty.
+    pub(crate) fn read_grant_table(&self) -> Result<GrantTable, ConfigError> {
+        let table = self.read_value(
+            GRANT_TABLE_FILE_NAME,
+            GRANT_TABLE_FILE_SIZE_MAX,
+            codec::decode,
+        )?;
+        Ok(table.unwrap_or_default())
+    }
+
+    pub(crate) fn write_grant_table(&self, table: &GrantTable) -> Result<(), ConfigError> {
+        let path = self.path.join(GRANT_TABLE_FILE_NAME);
+        write_file(&path, &codec::encode(table), FileAccess::Private)
     }
 
     /// Decodes the file `file_name` of at most `size_max` bytes, if it exists.

@@ -16,6 +16,7 @@ mod cache;
 mod context;
 mod error;
 mod grant;
+mod grant_table;
 mod introduction;
 mod key;
 mod neighbour;
@@ -46,6 +47,7 @@ use self::approach::ApproachTimes;
 use self::cache::{KeyState, PeerCache};
 pub(crate) use self::context::PeerContext;
 pub use self::error::{ContactError, MessageError, PeerError};
+use self::grant_table::TableFollower;
 pub use self::key::{PUBLIC_KEY_BYTES, PairKeyRecord, RobotKey};
 pub use self::neighbour::Proximity;
 use self::neighbour::{AnswerKey, Contact, KemKeys, Mailbox, Neighbour, RequestState};
@@ -69,6 +71,8 @@ pub struct PeerStatistics {
     pub key_exchange_count: u64,
     /// Peer grants whose proof was verified.
     pub verified_grant_count: u64,
+    /// Those of them that came from the robot's grant table.
+    pub table_grant_count: u64,
     /// Requests that were sent because an answer or a refresh was overdue.
     pub retransmission_count: u64,
     /// Delivered items that were dropped with a [`PeerError`](super::PeerError).
@@ -78,6 +82,8 @@ pub struct PeerStatistics {
 pub(crate) struct PeerSet {
     neighbours: NeighbourTable,
     cache: PeerCache,
+    /// Absent on a device that keeps no table.
+    grant_table: Option<TableFollower>,
     identity: Identity,
     own_grant: OwnGrant,
     /// By gateway index.
@@ -138,6 +144,7 @@ impl PeerSet {
         Self {
             neighbours: NeighbourTable::default(),
             cache: PeerCache::new(rng.next_u64(), config.settings.get_cached_peer_count_max()),
+            grant_table: None,
             identity: Identity {
                 robot_id: config.robot_id.clone(),
                 owner: ProofOwner {
@@ -241,7 +248,7 @@ impl PeerSet {
 
     pub(crate) fn open_contact(
         &mut self,
-        context: &PeerContext<'_>,
+        context: &mut PeerContext<'_>,
         robot_id: &RobotId,
         proximity: Proximity,
     ) -> Result<PeerHandle, ContactError> {
@@ -263,6 +270,7 @@ impl PeerSet {
             return Ok(handle);
         }
         self.free_contact_slot(proximity)?;
+        self.load_grant(context, robot_id);
         let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
         let (neighbour, handle) = self
             .neighbours

@@ -324,6 +324,7 @@ impl Robot {
             let contact_grants = core::mem::take(&mut site_change.contact_grants);
             self.view.apply_change(now, site_change);
             let (peers, mut context) = self.borrow_peers(now);
+            _ = peers.certify_grant_table(&mut context);
             for membership in contact_grants {
                 peers.handle_grant(&mut context, None, membership);
             }

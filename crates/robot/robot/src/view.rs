@@ -85,6 +85,16 @@ impl SiteView {
         self.membership.as_ref()
     }
 
+    /// Iterates over the window of certified headers, oldest first.
+    pub(crate) fn iter_headers(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (SiteVersion, &HeaderEntry)> {
+        let end = self.get_version().unwrap_or_default().0 + 1;
+        let first = end - self.headers.len() as u64;
+        let entries = self.headers.iter().enumerate();
+        entries.map(move |(offset, (_, header))| (SiteVersion(first + offset as u64), header))
+    }
+
     /// Checks that `membership` carries over to the newest certified version (R10).
     pub(crate) fn check_membership(&self, membership: &Membership) -> Result<(), MembershipError> {
         let version = self.get_version().ok_or(MembershipError::NoLease)?;

@@ -75,7 +75,7 @@ impl ByzantineGateway {
         Self {
             address,
             robot_id: world.get_robot_id(robot),
-            sessions: SessionKeys::new(world.derive_robot_key(robot)),
+            sessions: SessionKeys::new(world, robot),
             recent_peers: VecDeque::new(),
             forwarder: FalseForwarder::new(
                 gateways

@@ -62,7 +62,7 @@ impl Collusion {
             period,
             evidence,
             zone_count: world.get_scenario().sites[world.find_site(robot)].zone_count,
-            sessions: SessionKeys::new(world.derive_robot_key(robot)),
+            sessions: SessionKeys::new(world, robot),
             own_memberships: compromised
                 .map(|robot| (world.get_robot_id(robot), RecentItems::default()))
                 .collect(),
@@ -199,7 +199,7 @@ impl RobotHook for Collusion {
             let proofs = set.iter().flat_map(|set| &set.proofs);
             let exchange_peers = sync.items.iter().filter_map(|item| match item {
                 SyncItem::Exchange { peer, .. } => Some(peer),
-                SyncItem::LookUp(_) | SyncItem::Unmatched(_) => None,
+                SyncItem::LookUp(_) | SyncItem::Unmatched(_) | SyncItem::Table(_) => None,
             });
             for peer in proofs
                 .filter_map(|item| self.sessions.find_robot(&item.peer))

@@ -50,7 +50,7 @@ impl CompromisedRobot {
             period,
             evidence,
             robot_id: world.get_robot_id(robot),
-            sessions: SessionKeys::new(world.derive_robot_key(robot)),
+            sessions: SessionKeys::new(world, robot),
             own_leases: RecentItems::default(),
             newest_lease: None,
             next_collection_at: RunTime::ZERO,

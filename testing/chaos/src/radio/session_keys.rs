@@ -7,20 +7,24 @@ use qlease_core::session::{
     Delivery, DeliveryItem, EncodedItems, HandshakeReply, PeerName, SessionKey, SessionReply,
     SessionRequest, Sync, decode_unverified_reply, decode_unverified_request,
 };
-use qlease_core::{GrantIndex, RobotId};
+use qlease_core::{GrantIndex, GrantTable, RobotId};
 use qlease_robot::RobotKey;
+use qlease_sim::{RobotIndex, World};
 
 pub(super) struct SessionKeys {
     robot_key: RobotKey,
     keys: BTreeMap<SocketAddr, SessionKey>,
     /// The holders of the grants that the robot has been sent.
     robots: BTreeMap<GrantIndex, RobotId>,
+    /// The holders of the other grants.
+    initial_table: GrantTable,
 }
 
 impl SessionKeys {
-    pub(super) fn new(robot_key: RobotKey) -> Self {
+    pub(super) fn new(world: &World, robot: RobotIndex) -> Self {
         Self {
-            robot_key,
+            robot_key: world.derive_robot_key(robot),
+            initial_table: world.get_initial_table(world.find_site(robot)).clone(),
             keys: BTreeMap::new(),
             robots: BTreeMap::new(),
         }
@@ -50,7 +54,10 @@ impl SessionKeys {
 
     pub(super) fn find_robot<'a>(&'a self, name: &'a PeerName) -> Option<&'a RobotId> {
         match name {
-            PeerName::Index(index) => self.robots.get(index),
+            PeerName::Index(index) => self
+                .robots
+                .get(index)
+                .or_else(|| Some(&self.initial_table.find_grant(*index)?.robot)),
             PeerName::Id(robot) => Some(robot),
         }
     }

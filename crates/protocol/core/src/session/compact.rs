@@ -9,7 +9,7 @@ use crate::merkle::LEAF_COUNT_MAX;
 use crate::{GrantIndex, SiteVersion};
 
 /// Writes `value` in unsigned LEB128.
-fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
+pub(super) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
     while value >= 0x80 {
         (value as u8 | 0x80).serialize(writer)?;
         value >>= 7;
@@ -18,7 +18,7 @@ fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
 }
 
 /// Reads unsigned LEB128, and accepts only the shortest encoding.
-fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
+pub(super) fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = u8::deserialize_reader(reader)?;
@@ -40,6 +40,14 @@ pub(super) fn write_version(version: &SiteVersion, writer: &mut impl io::Write) 
 
 pub(super) fn read_version(reader: &mut impl io::Read) -> io::Result<SiteVersion> {
     read_number(reader).map(SiteVersion)
+}
+
+pub(super) fn write_count(count: &u32, writer: &mut impl io::Write) -> io::Result<()> {
+    write_number((*count).into(), writer)
+}
+
+pub(super) fn read_count(reader: &mut impl io::Read) -> io::Result<u32> {
+    u32::try_from(read_number(reader)?).map_err(create_data_error)
 }
 
 pub(super) fn write_index(index: &GrantIndex, writer: &mut impl io::Write) -> io::Result<()> {

@@ -9,6 +9,7 @@ use super::compact::{
 };
 use super::proof::{DeliveredProof, PROOF_FLAG};
 use super::sync::{ExchangeMessage, RelayTimestamp};
+use super::table::TableReply;
 use crate::codec::create_data_error;
 use crate::radio::{Membership, Refusal, Summary};
 use crate::{ChainExtension, GrantIndex, ReplicaId, RobotId, SiteVersion};
@@ -57,6 +58,8 @@ pub enum DeliveryItem {
     /// The robots that will be near within the next periods, according to their poses. The robot
     /// sends proofs to them until two periods pass without another introduction.
     Introductions(Vec<GrantIndex>),
+    /// Answers a [`TableRequest`](super::TableRequest).
+    Table(TableReply),
 }
 
 /// A gateway's advice on when to sync. The robot bounds both fields.
@@ -78,6 +81,7 @@ const REFUSAL_TYPE: u8 = 4;
 const CHAIN_VALUES_TYPE: u8 = 5;
 const SCHEDULE_TYPE: u8 = 6;
 const INTRODUCTIONS_TYPE: u8 = 7;
+const TABLE_TYPE: u8 = 8;
 
 impl BorshSerialize for DeliveryItem {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -100,6 +104,7 @@ impl BorshSerialize for DeliveryItem {
                 write_list(links, writer)
             }
             Self::Schedule(schedule) => (SCHEDULE_TYPE, schedule).serialize(writer),
+            Self::Table(reply) => (TABLE_TYPE, reply).serialize(writer),
             Self::Introductions(indexes) => {
                 INTRODUCTIONS_TYPE.serialize(writer)?;
                 write_indexes(indexes, writer)
@@ -129,6 +134,7 @@ impl BorshDeserialize for DeliveryItem {
             },
             SCHEDULE_TYPE => Self::Schedule(Schedule::deserialize_reader(reader)?),
             INTRODUCTIONS_TYPE => Self::Introductions(read_indexes(reader)?),
+            TABLE_TYPE => Self::Table(TableReply::deserialize_reader(reader)?),
             item_type => {
                 return Err(create_data_error(format_args!(
                     "unknown delivery item type {item_type:#04x}"

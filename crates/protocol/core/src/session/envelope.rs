@@ -263,6 +263,11 @@ impl EncodedItems {
         fits_datagram
     }
 
+    /// Returns the bytes that remain for further items.
+    pub fn get_free_size(&self) -> usize {
+        DELIVERY_ITEMS_SIZE_MAX - self.bytes.len()
+    }
+
     /// Returns the encoded items.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {

@@ -76,6 +76,10 @@ pub struct Sync {
     /// Acknowledges this gateway's notices up to this version.
     #[borsh(serialize_with = "write_version", deserialize_with = "read_version")]
     pub notice_version: SiteVersion,
+    /// The version of the robot's verified grant table, or 0 without one. The robot needs no grant that
+    /// has not changed since.
+    #[borsh(serialize_with = "write_version", deserialize_with = "read_version")]
+    pub table_version: SiteVersion,
     /// The reply has its summary or its refusal.
     pub lease: Option<LeaseRequest>,
     /// The robot's status, if a report is due.
@@ -160,6 +164,8 @@ pub enum SyncItem {
     /// The position of a detection that limits the sender's speed because it matches no robot. It is
     /// only shown to operators.
     Unmatched(crate::floor_plan::PositionMm),
+    /// Asks for as much of the grant table as fits the rest of the reply's datagram.
+    Table(super::TableRequest),
 }
 
 /// A step of a key exchange between two robots. `Key` is the sender's ML-KEM-512 public key.

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod feed;
+mod grant_table;
 mod lease;
 mod radio;
 mod site;

@@ -302,6 +302,7 @@ impl Agent {
     /// Continues the pair keys, the contacts and their reports with `robot`, which has the same key.
     pub(super) fn replace_robot(&mut self, mut robot: Robot) {
         robot.enable_challenges();
+        robot.enable_grant_table(self.robot.get_grant_table().cloned().unwrap_or_default());
         for record in self.robot.export_pair_keys() {
             robot.import_pair_key(&record);
         }
@@ -584,6 +585,7 @@ impl Agent {
             zones: self.list_admitted_zones(),
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
+            grant_table_version: self.robot.get_grant_table_version(),
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,
             storage_error: self
                 .storage_error

@@ -184,6 +184,10 @@ fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Rob
         generate_seed(),
         read_clocks(),
     )?;
+    robot.enable_grant_table(state.read_grant_table().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read the grant table, so it will be downloaded again");
+        Default::default()
+    }));
     match state.read_pair_keys() {
         Ok(records) => records
             .iter()

@@ -1,16 +1,16 @@
-//! Stores the newest epoch, the pair keys, and the site's map and conservative speed.
+//! Stores the newest epoch, the pair keys, and the site's grant table, map and conservative speed.
 //!
 //! After a change of epoch the agent reads no datagram until the new bundle is stored, so that no restart
 //! returns to keys that it has stopped trusting (R11). Otherwise a faulty disk never delays a renewal.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
 use qlease_core::site_map::SiteMap;
-use qlease_core::{Digest, TrustBundle};
+use qlease_core::{Digest, GrantTable, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
 use super::agent::SharedAgent;
@@ -23,6 +23,10 @@ const PAIR_KEY_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// A larger file is written less often, which bounds the average write rate at about 2.5 kB/s.
 const PAIR_KEYS_PER_INTERVAL: usize = 1024;
 
+/// How often a changed grant table is written before the shutdown. After a crash the robot downloads
+/// the later changes. A site of 10,000 robots then writes at most 0.9 kB/s.
+const GRANT_TABLE_WRITE_INTERVAL: Duration = Duration::from_secs(600);
+
 /// The interval between attempts while writes fail.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -32,12 +36,15 @@ pub(super) struct StateWriter {
     /// Whether the bundle may be only in `trust_bundle_file`, which an older one can replace (R11).
     /// On a full disk, each later write also needs the space of the file that it replaces.
     needs_bundle_copy: bool,
+    /// `None` makes a changed grant table due at once.
+    table_written_at: Option<Instant>,
 }
 
 struct Snapshot {
     trust_bundle: Arc<TrustBundle>,
     has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
+    grant_table: Option<GrantTable>,
     site_map: Option<(Digest, Arc<SiteMap>)>,
     policy_speed_mm_s: Option<u16>,
 }
@@ -54,6 +61,7 @@ impl StateWriter {
         Self {
             directory,
             needs_bundle_copy: true,
+            table_written_at: None,
             stored,
         }
     }
@@ -84,6 +92,7 @@ impl StateWriter {
                 () = agent.storage_due.notified() => {}
                 () = tokio::time::sleep(interval) => {}
             }
+            self.table_written_at = self.table_written_at.filter(|_| is_running);
             let current = create_snapshot(agent);
             let (bundle, has_grant) = (current.trust_bundle.clone(), current.has_grant);
             let mut result;
@@ -148,6 +157,15 @@ impl StateWriter {
             self.directory.write_site_map(map)?;
             self.stored.site_map = current.site_map;
         }
+        if let Some(table) = current.grant_table
+            && self.stored.grant_table.as_ref().map(GrantTable::get_root) != Some(table.get_root())
+            && self
+                .table_written_at
+                .is_none_or(|time| time.elapsed() >= GRANT_TABLE_WRITE_INTERVAL)
+        {
+            self.directory.write_grant_table(&table)?;
+            (self.stored.grant_table, self.table_written_at) = (Some(table), Some(Instant::now()));
+        }
         self.directory.reserve_bundle_space()?;
         // Other files are written rarely, and an operator must know beforehand that they cannot be.
         check_write_access(self.directory.get_path())
@@ -162,6 +180,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
         policy_speed_mm_s: agent.policy_speed_mm_s,
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),
+        grant_table: robot.get_grant_table().cloned(),
         pair_keys: robot.export_pair_keys().collect(),
     }
 }

@@ -1,10 +1,14 @@
 //! Every way in which the cached grant of a peer changes (R10).
 
+use alloc::vec::Vec;
+
 use qlease_core::radio::Membership;
-use qlease_core::{GrantIndex, RobotId};
+use qlease_core::session::{TableReply, TableRequest};
+use qlease_core::{GrantIndex, GrantTable, RobotId, SiteVersion};
 
 use super::cache::{GrantState, KeyState};
-use super::neighbour::RequestState;
+use super::grant_table::{InvalidTable, TableFollower};
+use super::neighbour::{Neighbour, RequestState};
 use super::{PeerContext, PeerEventKind, PeerSet};
 use crate::view::CertifiedChange;
 
@@ -16,6 +20,9 @@ impl PeerSet {
         change: &CertifiedChange,
     ) {
         self.cache.certified_version = change.membership.site_version;
+        if let Some(table) = &mut self.grant_table {
+            table.handle_site_change(change);
+        }
         let is_dropped = |grant: &GrantState| {
             grant.get_index().is_some_and(|index| {
                 let mut headers = change.headers.iter();
@@ -52,15 +59,92 @@ impl PeerSet {
         }
     }
 
-    /// Finds the robot whose verified grant has `index`.
-    pub(super) fn find_granted_robot(&self, index: GrantIndex) -> Option<RobotId> {
-        let mut neighbours = self.neighbours.iter();
-        let neighbour = neighbours
-            .find(|neighbour| neighbour.get_grant(&self.cache).get_index() == Some(index));
-        let robot_id = neighbour.map(|neighbour| &neighbour.robot_id);
-        robot_id
-            .or_else(|| Some(self.cache.find_granted_entry(index)?.get_robot_id()))
-            .cloned()
+    pub(crate) fn enable_grant_table(&mut self, stored: GrantTable) {
+        self.grant_table = Some(TableFollower::new(stored));
+    }
+
+    pub(crate) fn get_grant_table(&self) -> Option<&GrantTable> {
+        self.grant_table.as_ref()?.get_table()
+    }
+
+    pub(crate) fn get_table_version(&self) -> Option<SiteVersion> {
+        self.grant_table.as_ref()?.get_version()
+    }
+
+    /// Returns the request of a scheduled sync. The table yields to all other traffic.
+    pub(super) fn create_table_request(
+        &self,
+        context: &PeerContext<'_>,
+        gateway: usize,
+    ) -> Option<TableRequest> {
+        let has_room =
+            context.now < context.view.get_valid_until() && !context.traffic.has_queue(gateway);
+        self.grant_table
+            .as_ref()
+            .filter(|_| has_room)?
+            .create_request()
+    }
+
+    pub(super) fn handle_table_reply(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        reply: TableReply,
+    ) {
+        let Some(table) = &mut self.grant_table else {
+            return;
+        };
+        if table
+            .handle_reply(reply)
+            .and_then(|()| self.certify_grant_table(context))
+            .is_err()
+        {
+            context.traffic.record_fault(gateway);
+        }
+    }
+
+    /// Starts to use a stored or downloaded table if the certified headers have its root.
+    pub(crate) fn certify_grant_table(
+        &mut self,
+        context: &mut PeerContext<'_>,
+    ) -> Result<(), InvalidTable> {
+        if let Some(table) = &mut self.grant_table
+            && table.certify_draft(context.view)?
+        {
+            let robot_ids = self
+                .neighbours
+                .iter()
+                .map(|neighbour| neighbour.robot_id.clone());
+            for robot_id in Vec::from_iter(robot_ids) {
+                self.load_grant(context, &robot_id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Caches the table's grant of `robot_id`, unless the cache has one that is as recent.
+    pub(super) fn load_grant(&mut self, context: &mut PeerContext<'_>, robot_id: &RobotId) {
+        if let Some(table) = &self.grant_table
+            && self.get_proven_version(robot_id) < table.get_version()
+            && let Some(index) = table.find_index(robot_id)
+        {
+            self.load_indexed_grant(context, index);
+        }
+    }
+
+    /// Finds the robot whose verified grant has `index`, and caches that grant.
+    pub(super) fn find_granted_robot(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        index: GrantIndex,
+    ) -> Option<RobotId> {
+        let has_index =
+            |neighbour: &&Neighbour| neighbour.get_grant(&self.cache).get_index() == Some(index);
+        if let Some(neighbour) = self.neighbours.iter().find(has_index) {
+            return Some(neighbour.robot_id.clone());
+        }
+        self.load_indexed_grant(context, index)
+            .or_else(|| Some(self.cache.find_granted_entry(index)?.get_robot_id().clone()))
     }
 
     /// Caches `membership` if it holds under the robot's certificate. It comes with a lease, or in a
@@ -71,14 +155,45 @@ impl PeerSet {
         gateway: Option<usize>,
         membership: Membership,
     ) {
+        if self.get_proven_version(&membership.grant.robot) < Some(membership.site_version)
+            && context.view.check_membership(&membership).is_ok()
+        {
+            self.grant_table
+                .iter_mut()
+                .for_each(TableFollower::record_path);
+            self.cache_grant(context, gateway, membership);
+        }
+    }
+
+    fn load_indexed_grant(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        index: GrantIndex,
+    ) -> Option<RobotId> {
+        let membership = self.grant_table.as_ref()?.verify_grant(index)?;
+        let robot_id = membership.grant.robot.clone();
+        if self.get_proven_version(&robot_id) < Some(membership.site_version) {
+            self.statistics.table_grant_count += 1;
+            self.cache_grant(context, None, membership);
+        }
+        Some(robot_id)
+    }
+
+    fn get_proven_version(&self, robot_id: &RobotId) -> Option<SiteVersion> {
+        self.cache[self.cache.find_entry(robot_id)?]
+            .grant
+            .get_proven_version()
+    }
+
+    /// Caches `membership`, which holds under the robot's certificate.
+    fn cache_grant(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: Option<usize>,
+        membership: Membership,
+    ) {
         let cache = &mut self.cache;
         let entry = cache.find_entry(&membership.grant.robot);
-        let proven_in = entry.and_then(|entry| cache[entry].grant.get_proven_version());
-        if proven_in >= Some(membership.site_version)
-            || context.view.check_membership(&membership).is_err()
-        {
-            return;
-        }
         let mut neighbour = self.neighbours.find_neighbour_mut(&membership.grant.robot);
         let grant = membership.grant;
         let unpaired = || KeyState::Unpaired(grant.key_hash);

@@ -65,7 +65,7 @@ impl PeerSet {
             .filter(|neighbour| neighbour.introduction.is_some())
             .count();
         for &index in indexes.iter().take(INTRODUCTION_COUNT_MAX) {
-            let robot_id = self.find_granted_robot(index);
+            let robot_id = self.find_granted_robot(context, index);
             let known = robot_id
                 .as_ref()
                 .and_then(|robot_id| self.neighbours.find_neighbour(robot_id));

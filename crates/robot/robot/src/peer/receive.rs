@@ -33,6 +33,7 @@ impl PeerSet {
         let result = match item {
             DeliveryItem::Proof(proof) => self.handle_proof(context, gateway, proof),
             DeliveryItem::Exchange { peer, message } => {
+                self.load_grant(context, &peer);
                 self.handle_exchange(context, gateway, &peer, Some(&message))
             }
             DeliveryItem::Grant(membership) => {
@@ -44,6 +45,7 @@ impl PeerSet {
             DeliveryItem::Introductions(indexes) => {
                 return self.handle_introductions(context, gateway, &indexes);
             }
+            DeliveryItem::Table(reply) => return self.handle_table_reply(context, gateway, reply),
             DeliveryItem::Summary(_)
             | DeliveryItem::Refusal(_)
             | DeliveryItem::ChainValues { .. }
@@ -71,9 +73,12 @@ impl PeerSet {
         let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
             .map_err(|_| PeerError::StaleProof)?;
         let peer = &match peer {
-            PeerName::Id(robot_id) => robot_id,
+            PeerName::Id(robot_id) => {
+                self.load_grant(context, &robot_id);
+                robot_id
+            }
             PeerName::Index(index) => {
-                let Some(robot_id) = self.find_granted_robot(index) else {
+                let Some(robot_id) = self.find_granted_robot(context, index) else {
                     let due_at = (proof.kind != ProofKind::Refresh).then_some(now);
                     self.extra_syncs[gateway].push_lookup(index, due_at);
                     return Ok(());

@@ -139,6 +139,12 @@ impl PeerSet {
         );
         self.extra_syncs[gateway].not_before = now + context.traffic.compute_sync_spacing(gateway);
         let proofs = self.create_proofs(context, gateway, scope, &stamp, &mut items);
+        if scope == ProofScope::All {
+            items.extend(
+                self.create_table_request(context, gateway)
+                    .map(SyncItem::Table),
+            );
+        }
         let set = (scope == ProofScope::All || !proofs.is_empty()).then(|| ProofSet {
             sender,
             sequence: (stamp.get_time().as_micros() / 1000) as u32,

@@ -3,7 +3,7 @@
 use core::net::SocketAddr;
 
 use qlease_core::pose::{PeerPose, Pose};
-use qlease_core::{MonotonicTime, RobotId, ZoneId};
+use qlease_core::{GrantTable, MonotonicTime, RobotId, SiteVersion, ZoneId};
 
 use super::Robot;
 use crate::peer::{
@@ -22,8 +22,8 @@ impl Robot {
         robot_id: &RobotId,
         proximity: Proximity,
     ) -> Result<PeerHandle, ContactError> {
-        let (peers, context) = self.borrow_peers(now);
-        peers.open_contact(&context, robot_id, proximity)
+        let (peers, mut context) = self.borrow_peers(now);
+        peers.open_contact(&mut context, robot_id, proximity)
     }
 
     /// Does [`Self::open_contact`] for a near robot. The address is ignored.
@@ -175,7 +175,7 @@ impl Robot {
         }
     }
 
-    /// Returns the pair keys to persist. Grants are not persisted: R10 would discard them.
+    /// Returns the pair keys to persist.
     pub fn export_pair_keys(&self) -> impl Iterator<Item = PairKeyRecord> {
         self.peers.export_pair_keys()
     }
@@ -185,6 +185,23 @@ impl Robot {
     /// keys too. A key that the peer no longer has costs one key exchange.
     pub fn import_pair_key(&mut self, record: &PairKeyRecord) {
         self.peers.import_pair_key(record);
+    }
+
+    /// Makes the robot keep its site's grant table, at 270 bytes for each robot of the site. A new peer
+    /// then costs no Merkle path on the radio. `stored` is an earlier result of [`Self::get_grant_table`],
+    /// or empty. It is not trusted, and a stale or damaged one only costs a download.
+    pub fn enable_grant_table(&mut self, stored: GrantTable) {
+        self.peers.enable_grant_table(stored);
+    }
+
+    /// Returns the grant table to persist. A clone shares its memory.
+    pub fn get_grant_table(&self) -> Option<&GrantTable> {
+        self.peers.get_grant_table()
+    }
+
+    /// Returns the site version of the grant table in use, whose root a certified header had.
+    pub fn get_grant_table_version(&self) -> Option<SiteVersion> {
+        self.peers.get_table_version()
     }
 
     /// Returns the counters of the peer protocol.

@@ -315,6 +315,7 @@ impl Robot {
             spacing_ms: spacing.as_millis() as u16,
             site_version: self.view.get_version().unwrap_or_default(),
             notice_version: self.peers.get_notice_version(gateway),
+            table_version: self.peers.get_table_version().unwrap_or_default(),
             ..Sync::default()
         }
     }

@@ -17,7 +17,7 @@ use qlease_core::{ZoneId, codec};
 use crate::fleet::{Datagram, Fleet, get_robot_address};
 use crate::site::{create_robot_key, get_gateway_address};
 
-struct FaultyGateway {
+pub(crate) struct FaultyGateway {
     index: usize,
     /// By robot index.
     keys: BTreeMap<usize, SessionKey>,
@@ -25,7 +25,7 @@ struct FaultyGateway {
 
 impl FaultyGateway {
     /// Boots two robots, and derives the session keys of gateway `index` from its welcomes.
-    fn boot_fleet(index: usize) -> (Fleet, Self) {
+    pub(crate) fn boot_fleet(index: usize) -> (Fleet, Self) {
         let (mut fleet, keys) = (Fleet::boot(2), Rc::new(RefCell::new(BTreeMap::new())));
         let recorded_keys = Rc::clone(&keys);
         fleet.filter = Box::new(move |datagram| {
@@ -46,7 +46,7 @@ impl FaultyGateway {
         (fleet, Self { index, keys })
     }
 
-    fn send_items(&self, fleet: &mut Fleet, robot: usize, items: &[DeliveryItem]) {
+    pub(crate) fn send_items(&self, fleet: &mut Fleet, robot: usize, items: &[DeliveryItem]) {
         let reply = SessionReply::Delivery(Delivery {
             echo: None,
             items: items.to_vec(),

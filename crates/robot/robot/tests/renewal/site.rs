@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
 use qlease_core::{
-    AttestationStatement, DatagramType, Digest, Grant, GrantIndex, GrantTree, HashChain,
-    MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
+    AttestationStatement, DatagramType, Digest, Grant, GrantIndex, GrantTable, GrantTree,
+    HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Gateway, Outbox};
@@ -91,6 +91,10 @@ impl ScriptedSite {
 
     pub(crate) fn get_header(&self) -> &SiteHeader {
         self.headers.last().unwrap()
+    }
+
+    pub(crate) fn create_table(&self) -> GrantTable {
+        GrantTable::from_grants(self.get_header().version, self.grants.values().cloned()).unwrap()
     }
 
     /// Commits a version that adds the robots with the indexes `admitted` and removes `revoked`.

@@ -1,5 +1,6 @@
 //! Everything that the gateway can serve. The subscriber writes it and responders read it.
 
+mod changes;
 mod deletions;
 mod documents;
 mod epochs;

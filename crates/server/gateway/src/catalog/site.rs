@@ -13,6 +13,7 @@ use qlease_core::{
     SiteVersion,
 };
 
+use super::changes::ChangeVersions;
 use super::deletions::DeletionLog;
 
 /// The most retained headers: a full window before the oldest superseded offer.
@@ -49,6 +50,7 @@ pub(crate) struct Site {
     /// The newest version whose removal set is not empty.
     pub(crate) last_removal_version: SiteVersion,
     pub(crate) deletions: DeletionLog,
+    pub(crate) change_versions: ChangeVersions,
     pub(super) tree: Arc<GrantTree>,
     /// The newest version that `deletions` covers.
     committed_version: SiteVersion,
@@ -71,6 +73,7 @@ impl Site {
             id,
             last_removal_version: SiteVersion(0),
             deletions: DeletionLog::default(),
+            change_versions: ChangeVersions::default(),
             committed_version: SiteVersion(0),
             committed_at: MonotonicTime::ZERO,
             tree: Arc::default(),
@@ -189,6 +192,13 @@ impl Site {
     }
 
     pub(crate) fn apply_transition(&mut self, now: MonotonicTime, transition: SiteTransition) {
+        let version = transition
+            .headers
+            .last()
+            .map_or(self.get_version(), |header| header.version);
+        let indexes = transition.changes.keys().copied();
+        self.change_versions
+            .record_changes(version, transition.is_snapshot, indexes);
         let mut deleted_robots = Vec::new();
         let mut recent_until = now + RECENT_DURATION;
         if transition.is_snapshot {

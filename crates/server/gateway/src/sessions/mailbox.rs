@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use qlease_core::session::{
     DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX, RelayTimestamp,
-    SYNC_PERIOD_MAX, Sync,
+    SYNC_PERIOD_MAX, Sync, TableRequest,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use super::links::{GrantState, KEY_PROOF_LIFETIME, KnownGrants, Links, ProofState, StoredProof};
+use crate::catalog::Site;
 
 /// The longest wait of a push.
 const PUSH_DELAY_MAX: Duration = Duration::from_millis(500);
@@ -76,6 +77,9 @@ pub(super) struct Mailbox {
     known_grants: KnownGrants,
     /// The version under which the robot can verify grants.
     site_version: SiteVersion,
+    table_version: SiteVersion,
+    /// Waits for the reply to a scheduled sync.
+    pub(super) table_request: Option<TableRequest>,
     spacing: Duration,
     /// The arrival time and the timestamp of the robot's latest sync.
     last_sync: Option<(MonotonicTime, RelayTimestamp)>,
@@ -98,6 +102,7 @@ impl Mailbox {
     /// Applies the fields of the robot's own `sync` that concern its deliveries.
     pub(super) fn record_sync(&mut self, now: MonotonicTime, sync: &Sync) {
         self.last_sync = Some((now, sync.timestamp));
+        self.table_version = sync.table_version;
         self.spacing = Duration::from_millis(sync.spacing_ms.into()).min(PUSH_DELAY_MAX);
         if std::mem::replace(&mut self.site_version, sync.site_version) != sync.site_version {
             // A grant in transit may be one that the robot could not verify.
@@ -220,8 +225,12 @@ impl Mailbox {
     }
 
     /// Queues the grant of `peer`, unless the robot probably holds it.
-    pub(super) fn offer_grant(&mut self, now: MonotonicTime, peer: GrantIndex) {
-        if !self.known_grants.contains(peer) {
+    pub(super) fn offer_grant(&mut self, now: MonotonicTime, site: &Site, peer: GrantIndex) {
+        if !self.known_grants.contains(peer)
+            && !site
+                .change_versions
+                .is_probably_in_table(peer, self.table_version)
+        {
             self.request_grant(now, peer, Urgency::Immediate);
         }
     }

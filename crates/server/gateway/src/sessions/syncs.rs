@@ -24,6 +24,8 @@ use super::{DeliveryContext, Sender, SessionTable};
 const ITEM_COST: Duration = Duration::from_millis(1);
 const EXCHANGE_COST: Duration = Duration::from_millis(14);
 const GRANT_COST: Duration = Duration::from_millis(4);
+/// The cost of a part of the grant table, which may need a search of all indexes.
+const TABLE_COST: Duration = Duration::from_millis(50);
 /// The cost of a pose, which moves the robot in the path grid and causes a search.
 const POSE_COST: Duration = Duration::from_millis(20);
 
@@ -272,6 +274,7 @@ fn apply_item(
             return session.mailbox.look_up_peer(now, index);
         }
         SyncItem::LookUp(_) => return,
+        SyncItem::Table(request) => return session.mailbox.table_request = Some(request),
         SyncItem::Unmatched(position_mm) => {
             return session.unmatched.record_position(now, position_mm);
         }
@@ -289,7 +292,7 @@ fn apply_item(
         Peer::Present(mut recipient) => {
             if recipient.has_route(now) {
                 peer_key = is_start.then(|| recipient.public_key.clone());
-                recipient.mailbox.offer_grant(now, own_index);
+                recipient.mailbox.offer_grant(now, site, own_index);
                 recipient.mailbox.push_exchange(now, &robot, message);
                 recipient.queue_deadline(context.queue);
             }
@@ -318,6 +321,7 @@ fn compute_cost(sync: &Sync) -> Duration {
         SyncItem::Exchange { .. } => ITEM_COST + EXCHANGE_COST + GRANT_COST,
         SyncItem::LookUp(_) => ITEM_COST + GRANT_COST,
         SyncItem::Unmatched(_) => ITEM_COST,
+        SyncItem::Table(_) => TABLE_COST,
     });
     let set_cost = sync
         .proofs

@@ -9,7 +9,7 @@ use qlease_core::radio::{GatewayMessage, Selection};
 use qlease_core::session::{
     Delivery, DeliveryItem, HandshakeReply, Hello, KeyProof, LeaseRequest, PeerName, ProofItem,
     ProofKind, ProofSet, ProofStamp, SessionHeader, SessionKey, SessionReply, SessionRequest, Sync,
-    SyncKind, TaggedProofSet, decode_unverified_reply,
+    SyncKind, TableReply, TaggedProofSet, decode_unverified_reply,
 };
 use qlease_core::{Epoch, Grant, GrantIndex};
 use qlease_fixtures::{TestCluster, create_grant};
@@ -281,6 +281,13 @@ fn describe_item(item: &DeliveryItem) -> Option<String> {
             membership.grant.robot, membership.site_version
         ),
         DeliveryItem::Removed { peer, site_version } => format!("Removed {peer} v{site_version}"),
+        DeliveryItem::Table(TableReply::Declined(count)) => format!("Declined {count}"),
+        DeliveryItem::Table(TableReply::Part(part)) => format!(
+            "Table v{}..v{} {:?}",
+            part.cursor.base_version,
+            part.site_version,
+            Vec::from_iter(part.changes.iter().map(|change| change.get_index().0))
+        ),
         DeliveryItem::Summary(_) => "Summary".into(),
         DeliveryItem::Refusal(refusal) => format!("{:?}", refusal.reason),
         DeliveryItem::ChainValues {

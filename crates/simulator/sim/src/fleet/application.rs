@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::{Digest, MonotonicTime, SiteId, TrustBundle};
+use qlease_core::{Digest, GrantTable, MonotonicTime, SiteId, TrustBundle};
 use qlease_observer::RenewalContext;
 use qlease_robot::{
     ConservativeReason, Event, MotionMode, PeerHandle, Renewal, Robot, RobotConfig, Transmit,
@@ -44,6 +44,7 @@ impl Application {
         context: &mut WorkerContext,
         profile: RobotProfile,
         trust_bundle: Arc<TrustBundle>,
+        grant_table: GrantTable,
         now: RunTime,
     ) -> Self {
         let world = &context.fleet.world;
@@ -61,8 +62,9 @@ impl Application {
         );
         let boot = (world.get_scenario().seed, profile.index, reading.wall);
         let seed = Digest::compute("simulated robot boot", &boot).0;
-        let core = Robot::new(config, key, seed, reading)
+        let mut core = Robot::new(config, key, seed, reading)
             .expect("the settings, gateway count and trust bundle were validated");
+        core.enable_grant_table(grant_table);
         Self {
             booted_at: now,
             verdict_timeout: RunTime::MAX,

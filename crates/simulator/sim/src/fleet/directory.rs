@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::partition::split_robots;
 use crate::error::SimError;
+use crate::scenario::PairKeys;
 use crate::world::{RobotIndex, World};
 
 /// In a single process each robot has its own loopback address, counted from this one.
@@ -141,6 +142,13 @@ impl Directory {
         } else {
             world.get_site_robots(sites.start).start..world.get_site_robots(sites.end - 1).end
         };
+        if world.get_scenario().neighbours.pair_keys == PairKeys::Cached {
+            // A worker that computed one at a robot's boot would run late.
+            sites
+                .clone()
+                .into_par_iter()
+                .for_each(|site| _ = world.get_initial_table(site));
+        }
         let create_entry = |robot: RobotIndex| {
             let socket = sockets.get(robot.wrapping_sub(local.start) as usize);
             Ok(DirectoryEntry {

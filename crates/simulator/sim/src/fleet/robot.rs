@@ -4,13 +4,13 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qlease_core::{ClockReading, TrustBundle};
+use qlease_core::{ClockReading, GrantTable, TrustBundle};
 
 use super::application::Application;
 use super::context::WorkerContext;
 use super::hook::{HookActions, RobotHook};
 use super::link::{Link, Reach};
-use crate::scenario::FaultKind;
+use crate::scenario::{FaultKind, PairKeys};
 use crate::time::RunTime;
 use crate::world::{RobotClock, RobotIndex};
 
@@ -45,6 +45,8 @@ pub(super) struct SimulatedRobot {
     application: Option<Application>,
     /// What the robot has stored for its next boot (R11).
     trust_bundle: Arc<TrustBundle>,
+    /// `None` if the robot stores none.
+    grant_table: Option<GrantTable>,
     hook: Option<Box<dyn RobotHook>>,
     hook_actions: HookActions,
 }
@@ -66,6 +68,8 @@ impl SimulatedRobot {
             next_transition_at: world.get_boot_time(index),
             application: None,
             trust_bundle: context.fleet.options.trust_bundle.clone(),
+            grant_table: (world.get_scenario().neighbours.pair_keys == PairKeys::Cached)
+                .then(|| world.get_initial_table(world.find_site(index)).clone()),
             hook,
             hook_actions: HookActions::default(),
         }
@@ -227,6 +231,7 @@ impl SimulatedRobot {
                     context,
                     self.profile.clone(),
                     self.trust_bundle.clone(),
+                    self.grant_table.clone().unwrap_or_default(),
                     now,
                 ));
             }
@@ -234,6 +239,11 @@ impl SimulatedRobot {
         }
         if let Some(application) = self.application.take_if(|_| power == Power::Off) {
             self.trust_bundle = application.core.get_trust_bundle().clone();
+            if let Some(stored) = &mut self.grant_table
+                && let Some(table) = application.core.get_grant_table()
+            {
+                *stored = table.clone();
+            }
         }
     }
 }

@@ -11,10 +11,11 @@ mod plan;
 mod random;
 
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use qlease_checker::CheckParameters;
-use qlease_core::{Digest, RobotId, ZoneId, ZoneSet};
+use qlease_core::{Digest, Grant, GrantIndex, GrantTable, RobotId, SiteVersion, ZoneId, ZoneSet};
 use qlease_robot::RobotKey;
 use rayon::prelude::*;
 
@@ -57,6 +58,8 @@ pub struct World {
     decisions: Vec<PlannedDecision>,
     /// By site, if the scenario has `motion`.
     trajectories: Vec<Trajectories>,
+    /// By site.
+    initial_tables: Vec<OnceLock<GrantTable>>,
 }
 
 impl World {
@@ -73,6 +76,7 @@ impl World {
             site_zone_tables.push(ZipfTable::new(usize::from(site.zone_count - 1).max(1), 1.0));
         }
         let mut world = Self {
+            initial_tables: vec![OnceLock::new(); site_robots.len()],
             scenario,
             field,
             site_robots,
@@ -278,6 +282,23 @@ impl World {
         );
         let newer_key_count = (age * pool_size as f64) as usize + meeting_count;
         neighbours.pair_keys == PairKeys::Cached && newer_key_count.min(pool_size - 1) < capacity
+    }
+
+    /// Returns the grants of `site` after its robots were enrolled in order, unless they exceed a table.
+    /// It stands for the file of a robot that has run before, and the robot verifies it like one.
+    pub fn get_initial_table(&self, site: usize) -> &GrantTable {
+        self.initial_tables[site].get_or_init(|| {
+            let grants = (0..)
+                .zip(self.get_site_robots(site))
+                .map(|(index, robot)| Grant {
+                    robot: self.get_robot_id(robot),
+                    index: GrantIndex(index),
+                    key_hash: self.derive_robot_key(robot).get_key_hash(),
+                    zones: self.get_working_zones(robot),
+                    version: 1,
+                });
+            GrantTable::from_grants(SiteVersion(0), grants).unwrap_or_default()
+        })
     }
 
     /// Derives the secret that two robots would have stored after an earlier key exchange.

@@ -27,6 +27,7 @@ struct DeliveryWriter<'a, F> {
     catalog: &'a Catalog,
     /// The recipient's version.
     site_version: SiteVersion,
+    table_version: SiteVersion,
     /// Whether a retry repeats the delivery.
     has_inbox: bool,
     known_grants: &'a mut KnownGrants,
@@ -50,7 +51,7 @@ impl Mailbox {
             (age <= ECHO_AGE_MAX).then(|| timestamp.add_duration(age))
         });
         for &(peer, is_imminent) in &reply.introductions {
-            self.offer_grant(now, peer);
+            self.offer_grant(now, &catalog.site, peer);
             if !is_imminent && let Some(link) = self.links.find_link(peer) {
                 link.is_deferred =
                     now + KEY_PROOF_LIFETIME < link.trusted_until + DISTANT_POSE_INTERVAL;
@@ -69,6 +70,7 @@ impl Mailbox {
             now,
             catalog,
             site_version: self.site_version,
+            table_version: self.table_version,
             has_inbox: reply.has_inbox,
             known_grants: &mut self.known_grants,
             items: buffer,
@@ -103,6 +105,14 @@ impl Mailbox {
             .last_items
             .iter()
             .for_each(|item| writer.write_item(item));
+        // The table never costs a frame.
+        if let Some(request) = self.table_request.take_if(|_| reply.has_inbox)
+            && let Some(item) = catalog
+                .site
+                .create_table_item(request, writer.items.get_free_size())
+        {
+            _ = writer.items.try_push(&item);
+        }
         if is_reply || !writer.items.as_bytes().is_empty() {
             writer.flush_items();
         }
@@ -116,14 +126,22 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         is_selected && link.get_proof(self.now, KEY_PROOF_LIFETIME).is_some()
     }
 
+    fn is_grant_held(&self, peer: GrantIndex) -> bool {
+        let changes = &self.catalog.site.change_versions;
+        self.known_grants.contains(peer) || changes.is_probably_in_table(peer, self.table_version)
+    }
+
     fn write_grant(&mut self, peer: GrantIndex, link: &mut Link) {
         let proof = link.proof.filter(|_| self.is_proof_due(link));
         // Retransmissions follow a failover, and their recipients have the grant from the other gateway.
         let is_unknown = proof.is_some_and(|stored| {
-            stored.proof.kind != ProofKind::Retransmission && !self.known_grants.contains(peer)
+            stored.proof.kind != ProofKind::Retransmission && !self.is_grant_held(peer)
         });
         let is_due = link.grant_state == GrantState::Due || is_unknown;
-        if !(is_due || proof.is_some() && link.has_ambiguous_version) {
+        let changes = &self.catalog.site.change_versions;
+        let may_be_stale =
+            link.has_ambiguous_version && !changes.is_in_table(peer, self.table_version);
+        if !(is_due || proof.is_some() && may_be_stale) {
             return;
         }
         if is_due {
@@ -170,7 +188,7 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
             ProofState::Delivered
         };
         link.trusted_until = stored.arrival_time + KEY_PROOF_LIFETIME;
-        let name = if !link.needs_id && self.known_grants.contains(peer) {
+        let name = if !link.needs_id && self.is_grant_held(peer) {
             PeerName::Index(peer)
         } else if let Some(grant) = self.catalog.site.find_grant(peer) {
             PeerName::Id(grant.robot.clone())

@@ -1,0 +1,39 @@
+"""An agent downloads its site's grant table, stores it, and replaces a damaged one."""
+
+from .harness import Agent, Cluster, wait_until
+
+
+def get_table_version(agent: Agent) -> int | None:
+    version: int | None = agent.get_status()["grant_table_version"]
+    return version
+
+
+def wait_for_download(agent: Agent) -> None:
+    """The path of the first peer pays for the table of this small site."""
+    wait_until(
+        lambda: agent.has_full_speed(["amr-2"]) and get_table_version(agent), "the grant table", 15
+    )
+
+
+def test_table_survives_restart_and_damage(site: Cluster) -> None:
+    agent, _, _ = site.start_agents("amr-1", "amr-2", "amr-3")
+    wait_for_download(agent)
+    version = get_table_version(agent)
+    agent.stop_process()
+    agent.start_process()
+    agent.wait_for_lease()
+    assert get_table_version(agent) == version
+
+    wait_until(lambda: agent.has_full_speed(["amr-2"]), "trust from the table")
+    site.submit_change("robot revoke amr-3")
+    wait_until(lambda: agent.get_status()["site_version"] > version, "the next version")
+
+    table_file = agent.state_directory / "grant-table.bin"
+    for damage in (lambda data: data.replace(b"amr-3", b"amr-9"), lambda data: data[:-1]):
+        agent.stop_process()
+        table_file.write_bytes(damage(table_file.read_bytes()))
+        agent.start_process()
+        agent.wait_for_lease()
+        assert get_table_version(agent) is None
+        wait_for_download(agent)
+        assert get_table_version(agent) == agent.get_status()["site_version"]
