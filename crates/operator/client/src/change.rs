@@ -24,24 +24,35 @@ mod state;
 use std::collections::BTreeSet;
 use std::mem;
 
-use qlease_core::Digest;
+use qlease_core::{Digest, WallTime};
 use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, SignedDecision};
 
 pub use self::state::SignedChange;
 use self::state::{AttemptResult, DecisionAttempts};
 use crate::input::has_digit;
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::pending::PendingStore;
+use crate::submit::allocate_creation_time;
 use crate::{
     ChangePlan, ChangeReport, ChangeState, Client, ClientError, DecisionFailure, EntryResult,
-    Progress, RobotOperation, Selector, UnappliedCause, format_time,
+    Progress, Selector, UnappliedCause, format_time,
 };
 
 impl Client {
     /// Signs `plan`, and saves its decisions that only remove trust in the pending directory. A
     /// storage error appears in the report and does not hold them back.
-    pub fn sign_change(&self, mut plan: ChangePlan, reason: &str) -> SignedChange {
+    pub fn sign_change(&self, plan: ChangePlan, reason: &str) -> SignedChange {
+        self.sign_change_at(plan, reason, allocate_creation_time())
+    }
+
+    pub(crate) fn sign_change_at(
+        &self,
+        mut plan: ChangePlan,
+        reason: &str,
+        created_at: WallTime,
+    ) -> SignedChange {
         let changes = mem::take(&mut plan.changes);
-        let decisions = self.sign_batches(&changes, plan.join_token, reason);
+        let decisions = self.sign_batches(&changes, plan.join_token, reason, created_at);
         plan.robots = Vec::new();
         let mut change = SignedChange {
             states: vec![DecisionAttempts::default(); decisions.len()],
@@ -73,10 +84,11 @@ impl Client {
             (report.state, report.decisions[0].error) = (ChangeState::OtherCluster, Some(message));
             return report;
         }
+        let client = self.check_for_duplicates(change).await;
         let discard = self.wait_for_discard(change.file.clone(), change.compute_digests());
         let result = tokio::select! {
             biased;
-            result = self.run_attempt(change, &on_progress) => Some(result),
+            result = client.run_attempt(change, &on_progress) => Some(result),
             () = discard => None,
         };
         change.is_repeated = true;
@@ -107,6 +119,29 @@ impl Client {
             self.update_pending_files(store, change, &mut report);
         }
         report
+    }
+
+    /// Asks a cell that missed the preview whether it also has the robots of other cells, and drops the
+    /// decisions of `change` if it has none. Returns the client for the attempt. The first waits only
+    /// briefly for a cell that is still silent.
+    async fn check_for_duplicates(&self, change: &mut SignedChange) -> Self {
+        if !change.has_only_other_cell_ids() {
+            return self.clone();
+        }
+        let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
+        let ids = Vec::from_iter(change.plan.other_cell_ids.iter().cloned());
+        let Ok(records) = client.get_robots(&ids).await else {
+            return if change.is_repeated {
+                self.clone()
+            } else {
+                client
+            };
+        };
+        if (records.iter().flatten()).all(|record| record.enrolment.is_none()) {
+            change.decisions.clear();
+            change.states.clear();
+        }
+        self.clone()
     }
 
     fn update_pending_files(
@@ -234,23 +269,26 @@ impl Client {
             return Ok(());
         }
         let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
-        let sent_ids: BTreeSet<_> = change
+        let mut sent_ids: BTreeSet<_> = change
             .list_entries()
             .map(|(entry, _)| entry.robot_id.clone())
             .collect();
+        sent_ids.retain(|id| !change.plan.other_cell_ids.contains(id));
+        if sent_ids.is_empty() {
+            return Ok(());
+        }
         let selector = Selector {
             ids: sent_ids.iter().map(ToString::to_string).collect(),
             has_literal_ids: true,
             ..Selector::default()
         };
-        let plan =
-            self.plan_verified_change(&selector, &RobotOperation::Revoke, change.plan.options);
-        let mut plan = match plan.await {
-            Ok(plan) => plan,
+        let (options, clusters) = (change.plan.options, &change.plan.unverified_clusters);
+        let (mut plan, failures) = match self.plan_correction(&selector, options, clusters).await {
+            Ok(result) => result,
             Err(error @ ClientError::NoQuorum(_))
-                if change
-                    .list_entries()
-                    .any(|(_, result)| result == not_enrolled) =>
+                if change.list_entries().any(|(entry, result)| {
+                    result == not_enrolled && sent_ids.contains(&entry.robot_id)
+                }) =>
             {
                 return Err(error);
             }
@@ -267,7 +305,9 @@ impl Client {
             entry.action != RobotAction::Revoke || !final_ids.contains(&entry.robot_id)
         });
         // `a-1 not a-2` must not end as a success by blocking "not".
-        if plan.robots.iter().any(|robot| robot.site.is_some()) {
+        if plan.robots.iter().any(|robot| robot.site.is_some())
+            || !change.plan.other_cell_ids.is_empty()
+        {
             let words = Vec::from_iter(plan.changes.extract_if(.., |entry| {
                 entry.action == RobotAction::Block && !has_digit(entry.robot_id.as_str())
             }));
@@ -277,6 +317,20 @@ impl Client {
             }
         }
         change.add_follow_ups(self.sign_follow_ups(&change.decisions[0].decision, &plan.changes));
+        // A silent cell may have the IDs that the others lack.
+        let is_unknown = |id: &crate::UnappliedId| id.cause == UnappliedCause::Unknown;
+        change.awaits_other_cell = (failures.iter()).any(|failure| failure.error.lacks_quorum())
+            && plan.not_applied.iter().any(is_unknown);
+        if change.awaits_other_cell {
+            return match plan.changes.is_empty() {
+                true => Err(ClientError::from_failures(failures)),
+                false => Ok(()),
+            };
+        }
+        // The cell of such a robot has a saved change of its own, and reports it.
+        let other_robots = (plan.robots.into_iter())
+            .filter(|robot| robot.site.is_some() && robot.cell != self.cell_name);
+        (change.plan.other_cell_ids).extend(other_robots.map(|robot| robot.id));
         change.plan.not_applied.extend(plan.not_applied);
         change.plan.corrected_ids = plan.corrected_ids;
         change.plan.is_verified = true;
@@ -286,13 +340,12 @@ impl Client {
     /// Signs `changes` with digests that depend only on the arguments. A console and a command
     /// that both send `original` then apply each of `changes` once.
     fn sign_follow_ups(&self, original: &Decision, changes: &[RobotChange]) -> Vec<SignedDecision> {
-        let batches = self.sign_batches(changes, None, "");
+        let batches = self.sign_batches(changes, None, "", original.created_at);
         Vec::from_iter(batches.into_iter().map(|signed| {
             let mut decision = signed.decision;
             let input = (original.request_id, &decision.command);
             let digest = Digest::compute("qlease/correction", &input);
             decision.request_id = std::array::from_fn(|index| digest.0[index]);
-            decision.created_at = original.created_at;
             decision.reason.clone_from(&original.reason);
             decision.sign(&self.signing_key)
         }))

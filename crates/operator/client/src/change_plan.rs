@@ -1,6 +1,8 @@
 //! The preview of a change.
 
-use qlease_core::RobotId;
+use std::collections::BTreeSet;
+
+use qlease_core::{ClusterId, RobotId};
 use qlease_registry::{JoinTokenKey, RobotChange};
 use serde::Serialize;
 
@@ -33,6 +35,9 @@ pub struct ChangePlan {
     pub corrected_ids: Vec<CorrectedId>,
     /// The revocations that a reinstatement lifts.
     pub revocations: Vec<RevocationSummary>,
+    /// The number of further ones, which `revocations` does not describe.
+    #[serde(skip)]
+    pub undescribed_revocation_count: usize,
     /// The robots from which it lifts them, and which other revocations keep revoked.
     pub still_revoked: Vec<StillRevokedRobot>,
     /// Whether a quorum confirmed the IDs. Otherwise they are checked after the acknowledgement.
@@ -49,6 +54,12 @@ pub struct ChangePlan {
     /// The token against which the entries count, if they approve waiting robots.
     #[serde(skip)]
     pub join_token: Option<JoinTokenKey>,
+    /// The IDs of an unverified plan that another cell has, so that this one need not.
+    #[serde(skip)]
+    pub other_cell_ids: BTreeSet<RobotId>,
+    /// The cells that got the other IDs unverified. An ID is unknown only if none of them has it.
+    #[serde(skip)]
+    pub unverified_clusters: Vec<ClusterId>,
 }
 
 impl ChangePlan {

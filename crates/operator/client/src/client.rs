@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use qlease_config::{HostAddress, OperatorConfig};
+use qlease_config::{CellName, HostAddress, OperatorConfig};
 use qlease_core::{Digest, SigningKey, TrustBundle};
 use qlease_registry::{Person, Role};
 use tokio::task::JoinSet;
@@ -38,6 +38,9 @@ pub struct Client {
     pub(crate) pending_store: Option<Arc<PendingStore>>,
     /// The person whom new decisions name.
     pub(crate) person: Option<Person>,
+    pub(crate) cell_name: Option<CellName>,
+    /// All cells of the fleet that this client belongs to, or none.
+    pub(crate) fleet_cells: Arc<[Self]>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -72,6 +75,8 @@ impl Client {
                 })
                 .map(Arc::new),
             person: None,
+            cell_name: options.cell_name,
+            fleet_cells: Arc::default(),
             _tasks: Arc::new(tasks),
         })
     }
@@ -102,6 +107,13 @@ impl Client {
         }
     }
 
+    pub(crate) fn with_fleet_cells(&self, fleet_cells: Arc<[Self]>) -> Self {
+        Self {
+            fleet_cells,
+            ..self.clone()
+        }
+    }
+
     pub(crate) fn with_stale_reads(&self) -> Self {
         Self {
             allows_stale_reads: true,
@@ -121,6 +133,11 @@ impl Client {
     /// Returns the newest trust bundle that the client has verified.
     pub fn get_trust_bundle(&self) -> Arc<TrustBundle> {
         Arc::clone(&self.transport.trust_bundle.borrow())
+    }
+
+    /// Returns the gateway addresses of the configuration, by site name.
+    pub fn get_configured_gateways(&self) -> &BTreeMap<String, Vec<HostAddress>> {
+        &self.gateways
     }
 
     /// Computes the fingerprint of the operator's key.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 
+use qlease_config::CellName;
 use qlease_core::{Digest, RobotId, SiteId, ZoneId, ZoneSet};
 use qlease_registry::{
     Command, Labels, Query, RobotRecord, RobotStatus, SiteDefinition, SiteSummary,
@@ -12,7 +13,11 @@ use crate::{Client, ClientError, InputError};
 
 /// The names of all sites and zones. Names never change, so a directory can only lack new ones.
 #[derive(Clone, Debug, Default)]
-pub struct SiteDirectory(HashMap<SiteId, SiteSummary>);
+pub struct SiteDirectory {
+    sites: HashMap<SiteId, SiteSummary>,
+    /// The cell that descriptions name.
+    pub(crate) cell: Option<CellName>,
+}
 
 /// A robot with names in place of IDs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -23,6 +28,9 @@ pub struct RobotView {
     pub status: RobotStatus,
     /// Its version (R5), which is 0 for an unknown ID.
     pub version: u64,
+    /// Its cell, if the configuration names cells.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<CellName>,
     /// Its site, if it is enrolled.
     pub site: Option<String>,
     /// The zones to which it is admitted while it is active.
@@ -36,7 +44,7 @@ pub struct RobotView {
 impl Client {
     /// Reads the names of all sites and zones.
     pub async fn get_site_directory(&self) -> Result<SiteDirectory, ClientError> {
-        Ok(self.list_sites().await?.into_iter().collect())
+        Ok(self.create_site_directory(self.list_sites().await?))
     }
 
     /// Also reads the names of retired sites, which roles and the audit log still refer to. The
@@ -45,13 +53,24 @@ impl Client {
         let (mut sites, retired_sites) =
             tokio::try_join!(self.list_sites(), self.read_sites(Query::RetiredSites))?;
         sites.extend(retired_sites);
-        Ok(sites.into_iter().collect())
+        Ok(self.create_site_directory(sites))
+    }
+
+    /// Creates the directory of this cell's `sites`.
+    pub fn create_site_directory(&self, sites: Vec<SiteSummary>) -> SiteDirectory {
+        SiteDirectory {
+            cell: self.cell_name.clone(),
+            ..sites.into_iter().collect()
+        }
     }
 }
 
 impl FromIterator<SiteSummary> for SiteDirectory {
     fn from_iter<I: IntoIterator<Item = SiteSummary>>(sites: I) -> Self {
-        Self(sites.into_iter().map(|site| (site.id, site)).collect())
+        Self {
+            sites: sites.into_iter().map(|site| (site.id, site)).collect(),
+            cell: None,
+        }
     }
 }
 
@@ -59,7 +78,7 @@ impl SiteDirectory {
     /// Finds the site called `name`.
     pub fn find_site(&self, name: &str) -> Result<&SiteSummary, InputError> {
         let site = self
-            .0
+            .sites
             .get(&SiteId::from_name(name))
             .filter(|site| site.name == name);
         site.ok_or_else(|| InputError::UnknownSite(name.into()))
@@ -80,7 +99,7 @@ impl SiteDirectory {
 
     /// Finds the zone called `name` in a site.
     pub(crate) fn find_zone(&self, site_id: SiteId, name: &str) -> Result<ZoneId, InputError> {
-        let site = self.0.get(&site_id);
+        let site = self.sites.get(&site_id);
         let index =
             site.and_then(|site| site.zone_names.iter().position(|zone| zone == name.trim()));
         index
@@ -101,20 +120,21 @@ impl SiteDirectory {
 
     /// Iterates over the names of all sites and zones.
     pub(crate) fn iter_names(&self) -> impl Iterator<Item = &str> {
-        let names = (self.0.values()).flat_map(|site| site.zone_names.iter().chain([&site.name]));
+        let names =
+            (self.sites.values()).flat_map(|site| site.zone_names.iter().chain([&site.name]));
         names.map(String::as_str)
     }
 
     /// Returns the name of a site, or `#ID` if it is unknown.
     pub fn get_site_name(&self, site_id: SiteId) -> String {
-        self.0
+        self.sites
             .get(&site_id)
             .map_or_else(|| format!("#{site_id}"), |site| site.name.clone())
     }
 
     /// Returns the name of each zone, or `#ID` if it is unknown.
     pub(crate) fn get_zone_names(&self, site_id: Option<SiteId>, zones: &ZoneSet) -> Vec<String> {
-        let site = site_id.and_then(|site_id| self.0.get(&site_id));
+        let site = site_id.and_then(|site_id| self.sites.get(&site_id));
         let get_name = |ZoneId(index)| {
             let name = site.and_then(|site| site.zone_names.get(usize::from(index)));
             name.cloned().unwrap_or_else(|| format!("#{index}"))
@@ -130,6 +150,7 @@ impl SiteDirectory {
             id: robot_id.clone(),
             status: record.status,
             version: record.version,
+            cell: self.cell.clone(),
             site: site_id.map(|site_id| self.get_site_name(site_id)),
             zones: enrolment.map_or_else(Vec::new, |enrolment| {
                 self.get_zone_names(site_id, &enrolment.zones)

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use qlease_config::ConfigError;
+use qlease_config::{CellName, ConfigError};
 use qlease_core::{ReplicaId, RobotId};
 use qlease_net::NetError;
 use qlease_registry::{DecisionDigest, LabelError, Rejection, RulesVersion, ValidationError};
 
-use crate::{AmbiguousList, RevocationSummary};
+use crate::{AmbiguousList, CellFailure, RevocationSummary};
 
 /// Why a client operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +52,15 @@ pub enum ClientError {
         replica_count: usize,
         address_count: usize,
     },
+    /// The failures of named cells, of which there is at least one.
+    #[error("{}", join_items(.0, "\n"))]
+    Cells(Vec<CellFailure>),
+    #[error("{0}")]
+    UnusableCell(String),
+    #[error(
+        "nothing was enrolled, because another cell may have the ID or the key; name the robots' cell with --cell to enrol them regardless\n{0}"
+    )]
+    UncheckedEnrolment(Box<Self>),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -59,6 +68,45 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Joins `failures`, of which there is at least one. Invalid input is not the fault of a cell.
+    pub fn from_failures(mut failures: Vec<CellFailure>) -> Self {
+        let index = (failures.iter())
+            .position(|failure| failure.cell.is_none() || matches!(failure.error, Self::Input(_)));
+        match index {
+            Some(index) => failures.swap_remove(index).error,
+            None => Self::Cells(failures),
+        }
+    }
+
+    /// Fails with `failures`, unless there is none.
+    pub fn check_failures(failures: Vec<CellFailure>) -> Result<(), Self> {
+        match failures.is_empty() {
+            true => Ok(()),
+            false => Err(Self::from_failures(failures)),
+        }
+    }
+
+    /// Returns the error without the names of cells. Of several, it prefers one that may be temporary.
+    pub fn get_cause(&self) -> &Self {
+        match self {
+            Self::Cells(failures) => (failures.iter().map(|failure| failure.error.get_cause()))
+                .max_by_key(|cause| {
+                    (
+                        matches!(cause, Self::OutcomeUnknown { .. }),
+                        cause.lacks_quorum(),
+                    )
+                })
+                .unwrap_or(self),
+            Self::UncheckedEnrolment(error) => error.get_cause(),
+            error => error,
+        }
+    }
+
+    /// Returns whether a read timed out.
+    pub fn lacks_quorum(&self) -> bool {
+        matches!(self.get_cause(), Self::NoQuorum(_))
+    }
+
     /// Converts the error of an attempt that sent nothing, if an earlier one may have sent the decision.
     #[must_use]
     pub fn assume_earlier_send(self) -> Self {
@@ -77,6 +125,16 @@ pub enum InputError {
     UnknownSite(String),
     #[error("zone {zone:?} does not exist in site {site:?}")]
     UnknownZone { site: String, zone: String },
+    #[error("the configuration has no cell {0}")]
+    UnknownCell(CellName),
+    #[error("this concerns one cell; choose it with --cell: {}", join_items(.0, ", "))]
+    SeveralCells(Vec<CellName>),
+    #[error("cells {0} and {1} have the same cluster ID, expected one trust bundle for each")]
+    RepeatedCluster(CellName, CellName),
+    #[error("{id} names a robot in each of the cells {}; choose one with --cell", join_items(.cells, ", "))]
+    DuplicateId { id: RobotId, cells: Vec<CellName> },
+    #[error("site {0:?} is in cell {1}, and a robot moves only within its cell")]
+    SiteInOtherCell(String, CellName),
     #[error("selecting by zone needs a site")]
     ZoneWithoutSite,
     #[error("robot {0} is not enrolled")]
@@ -143,4 +201,8 @@ impl fmt::Display for TimeoutDetails {
         }
         Ok(())
     }
+}
+
+fn join_items(items: &[impl ToString], separator: &str) -> String {
+    Vec::from_iter(items.iter().map(ToString::to_string)).join(separator)
 }

@@ -134,7 +134,11 @@ impl Client {
 }
 
 impl Finding {
-    fn new(code: &'static str, message: impl Into<String>, next_step: impl Into<String>) -> Self {
+    pub(crate) fn new(
+        code: &'static str,
+        message: impl Into<String>,
+        next_step: impl Into<String>,
+    ) -> Self {
         Self {
             code,
             message: message.into(),

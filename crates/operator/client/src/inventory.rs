@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
-use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus};
+use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus, SiteSummary};
 use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 
@@ -17,7 +17,7 @@ pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory}
 pub(crate) use self::csv_reader::{
     DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records,
 };
-pub(crate) use self::csv_writer::{AUDIT_HEADER, INVENTORY_HEADER};
+pub(crate) use self::csv_writer::{AUDIT_HEADER, CELL_COLUMN, INVENTORY_HEADER};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 use crate::{InputError, SiteDirectory};
@@ -62,10 +62,16 @@ pub struct NamedEnrolment {
 }
 
 impl NamedEnrolment {
+    pub(crate) fn find_site<'a>(
+        &self,
+        sites: &'a SiteDirectory,
+    ) -> Result<&'a SiteSummary, InputError> {
+        (sites.find_site(&self.site)).or_else(|_| sites.find_site(&compose_text(&self.site)))
+    }
+
     /// Finds each name as written, or else in composed form. A stored name can be in any form.
     fn find_grant(&self, sites: &SiteDirectory) -> Result<(SiteId, ZoneSet), InputError> {
-        let site = (sites.find_site(&self.site))
-            .or_else(|_| sites.find_site(&compose_text(&self.site)))?;
+        let site = self.find_site(sites)?;
         let zone_ids = self.zones.iter().map(|name| {
             (sites.find_zone(site.id, name))
                 .or_else(|_| sites.find_zone(site.id, &compose_text(name)))

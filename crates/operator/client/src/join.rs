@@ -207,12 +207,7 @@ impl Client {
         &self,
         reference: &TokenReference,
     ) -> Result<TokenView, JoinError> {
-        let is_match = |view: &TokenView| match reference {
-            TokenReference::Id(id) => view.id.eq_ignore_ascii_case(id.trim()),
-            TokenReference::File(file) => {
-                view.site == file.site && view.record.token.id == file.secret.compute_token_id()
-            }
-        };
+        let is_match = |view: &TokenView| reference.names_token(view);
         // An operator of another site can register a copy of an ID, but only after the original.
         let token = self.list_join_tokens().await?.into_iter().rfind(is_match);
         Ok(token.ok_or(EntryError::UnknownJoinToken)?)
@@ -223,6 +218,17 @@ impl Client {
             "qlease/join-secret",
             &(self.signing_key.get_seed(), salt),
         ))
+    }
+}
+
+impl TokenReference {
+    pub(crate) fn names_token(&self, view: &TokenView) -> bool {
+        match self {
+            Self::Id(id) => view.id.eq_ignore_ascii_case(id.trim()),
+            Self::File(file) => {
+                view.site == file.site && view.record.token.id == file.secret.compute_token_id()
+            }
+        }
     }
 }
 

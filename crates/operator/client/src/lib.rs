@@ -4,8 +4,9 @@
 //! a quorum of matching receipts (R3). Its reads are authentic, and reflect every decision that was
 //! acknowledged before they began, even if f replicas are Byzantine. It follows epoch changes (R11).
 //!
-//! A bulk change has three steps: [`Client::plan_change`] gives the preview and binds the entries to
-//! its versions (R5), [`Client::sign_change`] signs them, and [`Client::submit_change`] submits them.
+//! A [`Fleet`] has one client for each cell. A bulk change has three steps: [`Fleet::plan_change`] gives
+//! the preview and binds the entries to its versions (R5), [`Fleet::sign_change`] signs them, and
+//! [`FleetChange::submit_change`] submits them.
 
 mod ambiguous_list;
 pub mod archive;
@@ -23,6 +24,7 @@ mod error;
 mod explain;
 mod exposure;
 mod feed_access;
+mod fleet;
 mod gateway_directory;
 mod health;
 mod history;
@@ -64,6 +66,10 @@ pub use error::{ClientError, InputError, TimeoutDetails};
 pub use explain::{Explanation, Finding, HistoryEvent};
 pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
+pub use fleet::{
+    CellFailure, CellResults, Duplicate, Fleet, FleetChange, FleetImport, FleetPlan, InCell,
+    MissingCell, OperatorRemoval, RemovalError, RobotLocation, add_cell_prefix,
+};
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::parse_labels;

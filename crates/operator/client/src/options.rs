@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use qlease_config::keys::{check_private_access, read_signing_key_with_any_mode};
-use qlease_config::{ConfigError, HostAddress, OperatorConfig, OperatorFiles, read_signing_key};
+use qlease_config::{
+    CellName, ConfigError, HostAddress, OperatorConfig, OperatorFiles, read_signing_key,
+};
 use qlease_core::{SigningKey, TrustBundle};
 
 use crate::pending::get_pending_directory;
@@ -39,6 +41,11 @@ pub struct ClientOptions {
     pub pending_directory: Option<PathBuf>,
     /// Where version 0.3 kept them. Keys whose file names differ in the extension shared it.
     pub legacy_pending_directory: Option<PathBuf>,
+    /// The name that results carry, if the cluster is one of several cells.
+    pub cell_name: Option<CellName>,
+    /// Whether each connection opens at its first request. That costs the first decision a handshake,
+    /// and spares the cells that a command does not concern.
+    pub connects_on_demand: bool,
 }
 
 impl ClientOptions {
@@ -58,6 +65,8 @@ impl ClientOptions {
             newest_bundle_file: None,
             pending_directory: None,
             legacy_pending_directory: None,
+            cell_name: None,
+            connects_on_demand: false,
         }
     }
 

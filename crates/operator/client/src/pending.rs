@@ -3,7 +3,8 @@
 //! `DIGEST.decision` holds a change that only removes trust, from before its first send until its
 //! result is final. `DIGEST.failure` says why a decision was refused, not sent or discarded.
 //! `CLUSTER_ID.sequence` holds the end of the log as the operator last saw it, and `HASH.unsaved`
-//! describes a removal that is neither acknowledged nor saved.
+//! describes a removal that is neither acknowledged nor saved. `DIGEST.removal` holds the removal of
+//! an operator from one cell.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -98,6 +99,14 @@ impl PendingStore {
         let path = self.get_path(digest, DECISION_EXTENSION);
         self.files.write_file(&path, bytes)?;
         Ok(path)
+    }
+
+    pub(crate) fn write_file(&self, path: &Path, bytes: &[u8]) -> Result<(), ConfigError> {
+        self.files.write_file(path, bytes)
+    }
+
+    pub(crate) fn list_files(&self, extension: &str) -> Result<Vec<PathBuf>, ConfigError> {
+        list_files(&self.directory, extension)
     }
 
     pub(crate) fn list_decision_files(&self) -> Result<Vec<PathBuf>, ConfigError> {

@@ -7,66 +7,195 @@ mod reinstatement;
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use qlease_core::RobotId;
 use qlease_registry::{Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role};
 
+use crate::fleet::{FleetReader, RecordScope, Urgency};
 use crate::input::{resembles_id, scan_words};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::selection::Lookup;
 use crate::{
     Baseline, ChangePlan, Client, ClientError, InputError, PlanOptions, RobotOperation, Selection,
-    Selector, SiteDirectory, UnappliedCause,
+    Selector, SiteDirectory, UnappliedCause, add_cell_prefix,
 };
 
 /// Most label keys that an error lists.
 const LISTED_KEY_COUNT_MAX: usize = 20;
 
-impl Client {
-    /// Plans `operation` on the robots that `selector` matches. Only a revocation whose selector has
-    /// nothing but IDs succeeds without a quorum.
-    pub async fn plan_change(
+/// The plans of the cells that answered.
+#[derive(Default)]
+pub(crate) struct CellPlans {
+    /// What concerns no single cell.
+    pub(crate) notes: ChangePlan,
+    pub(crate) parts: Vec<(Client, ChangePlan)>,
+    /// The given IDs that are robots.
+    pub(crate) identified_ids: Vec<RobotId>,
+    /// The given IDs that may be robots of a cell that did not answer. They are in no note.
+    pub(crate) unresolved_ids: Vec<RobotId>,
+}
+
+/// What one cell has read for its plan.
+struct CellDraft {
+    selection: Selection,
+    role: Role,
+    plan: ChangePlan,
+}
+
+impl FleetReader {
+    /// Plans `operation` in each selected cell that answers.
+    pub(crate) async fn plan_cells(
         &self,
         selector: &Selector,
         operation: &RobotOperation,
         options: PlanOptions,
-    ) -> Result<ChangePlan, ClientError> {
-        if selector.is_unconditional() {
-            return Err(InputError::EmptySelector.into());
-        }
-        if operation.is_empty() {
-            return Err(InputError::EmptyChange.into());
-        }
-        if *operation != RobotOperation::Revoke || !selector.has_only_ids() {
-            return self
-                .plan_verified_change(selector, operation, options)
+        urgency: Urgency,
+    ) -> Result<CellPlans, ClientError> {
+        let mut plans = CellPlans::default();
+        plans.notes.options = options;
+        self.probe_cells(selector.list_words()?, urgency).await;
+        let targets = match selector.ids.is_empty() {
+            true => Vec::from_iter(
+                self.list_selected_cells()
+                    .into_iter()
+                    .map(|cell| (cell, None)),
+            ),
+            false => self.assign_robots(selector, operation, &mut plans).await?,
+        };
+        let options = plans.notes.options;
+        let create_draft = |(cell, robots): (Client, _)| async move {
+            let result = cell
+                .create_draft(robots, selector, operation, options)
                 .await;
+            (cell, result)
+        };
+        let drafts = self.keep_successes(join_all(targets.into_iter().map(create_draft)).await);
+        check_drafts(&drafts, selector, operation)?;
+        for (
+            cell,
+            CellDraft {
+                selection,
+                role,
+                mut plan,
+            },
+        ) in drafts
+        {
+            plan.add_changes(&selection.sites, &selection.robots, operation, &role);
+            let sequences = (selection.robots.iter()).map(|(_, record)| record.last_sequence);
+            plan.baseline = Baseline::from_sequence(sequences.max().unwrap_or(0));
+            plans.parts.push((cell, plan));
         }
-        let client = self.with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT));
-        let (result, baseline) = tokio::join!(
-            client.plan_verified_change(selector, operation, options),
-            self.read_baseline()
-        );
-        match result {
-            Err(ClientError::NoQuorum(_)) => {
-                let mut plan = ChangePlan {
-                    options,
-                    baseline,
-                    ..ChangePlan::default()
-                };
-                let robot_ids = match plan.baseline.is_current {
-                    false => selector.list_unverified_ids(&mut plan)?,
-                    true => client.list_ids_without_quorum(selector, &mut plan).await?,
-                };
-                for robot_id in robot_ids {
-                    let action = RobotAction::Revoke;
-                    plan.changes.push(RobotChange { robot_id, action });
-                }
-                Ok(plan)
-            }
-            result => result,
+        let is_empty = |plan: &ChangePlan| plan.changes.is_empty() && plan.not_applied.is_empty();
+        if selector.ids.is_empty() && plans.parts.iter().all(|(_, plan)| is_empty(plan)) {
+            return Err(InputError::NoMatch.into());
         }
+        Ok(plans)
     }
 
+    /// Finds each selected cell's robots among the IDs of `selector`, and adds all other IDs to `plans`.
+    async fn assign_robots(
+        &self,
+        selector: &Selector,
+        operation: &RobotOperation,
+        plans: &mut CellPlans,
+    ) -> Result<Vec<(Client, Option<Vec<(RobotId, RobotRecord)>>)>, InputError> {
+        let (lookup, notes) = (
+            Lookup::new(operation, plans.notes.options),
+            &mut plans.notes,
+        );
+        let blocks_unknown_ids =
+            *operation == RobotOperation::Revoke && notes.options.block_unknown_ids;
+        let mut robots = self.identify_robots(selector, lookup, notes).await?;
+        if blocks_unknown_ids {
+            self.exclude_compound_ids(&mut robots, notes).await;
+        }
+        if !self.is_complete() {
+            let unknown = robots.extract_if(.., |(_, record)| !lookup.is_known(record));
+            plans.unresolved_ids.extend(unknown.map(|(id, _)| id));
+            let is_unknown = |note: &mut crate::UnappliedId| note.cause == UnappliedCause::Unknown;
+            let unknown = notes.not_applied.extract_if(.., is_unknown);
+            (plans.unresolved_ids).extend(unknown.filter_map(|note| note.id.parse().ok()));
+        }
+        plans.identified_ids = Vec::from_iter(robots.iter().map(|(id, _)| id.clone()));
+        let scope = match operation {
+            RobotOperation::Revoke => RecordScope::RobotsOrAllCells,
+            RobotOperation::Release => RecordScope::All,
+            _ => RecordScope::Robots,
+        };
+        let parts = self.split_robots(robots, scope).await;
+        let (parts, other_parts): (Vec<_>, Vec<_>) = parts
+            .into_iter()
+            .partition(|(cell, _)| self.is_selected(cell));
+        let has_id = |robots: &[(RobotId, RobotRecord)], id: &RobotId| {
+            robots.binary_search_by(|(other, _)| other.cmp(id)).is_ok()
+        };
+        for (cell, robots) in &other_parts {
+            for (id, record) in robots {
+                if !parts.iter().any(|(_, robots)| has_id(robots, id)) {
+                    let message = format!(
+                        "another condition excludes this robot, which is {}",
+                        record.status
+                    );
+                    let message = add_cell_prefix(cell.get_cell_name(), message);
+                    notes.add_unapplied_id(id, UnappliedCause::Excluded, message);
+                }
+            }
+        }
+        // The operator means one robot. Only a removal that can be undone may apply to the other too.
+        if !matches!(
+            operation,
+            RobotOperation::Revoke | RobotOperation::RemoveZones { .. }
+        ) {
+            let robots = parts.iter().flat_map(|(_, robots)| robots);
+            let mut seen_ids = BTreeSet::new();
+            let mut enrolled = robots.filter(|(_, record)| record.enrolment.is_some());
+            if let Some((id, _)) = enrolled.find(|(id, _)| !seen_ids.insert(id)) {
+                let cells = parts.iter().filter(|(_, robots)| has_id(robots, id));
+                let cells = cells
+                    .filter_map(|(cell, _)| cell.cell_name.clone())
+                    .collect();
+                return Err(InputError::DuplicateId {
+                    id: id.clone(),
+                    cells,
+                });
+            }
+        }
+        Ok(Vec::from_iter(
+            parts.into_iter().map(|(cell, robots)| (cell, Some(robots))),
+        ))
+    }
+
+    /// Reports the unknown `robots` whose ID contains that of an active robot, as a host name or the
+    /// range `a-1..a-4` does. Blocking one would be a success that leaves the robot trusted.
+    async fn exclude_compound_ids(
+        &self,
+        robots: &mut Vec<(RobotId, RobotRecord)>,
+        plan: &mut ChangePlan,
+    ) {
+        let list_parts = |(id, record): &(RobotId, RobotRecord)| {
+            let parts = id.as_str().split(['.', ':']);
+            let parts = parts.filter(|part| record.enrolment.is_none() && *part != id.as_str());
+            Vec::from_iter(parts.flat_map(scan_words).filter(resembles_id))
+        };
+        let parts = BTreeSet::from_iter(robots.iter().flat_map(list_parts));
+        let mut records = self.read_robots(Vec::from_iter(parts)).await;
+        records.retain(|(_, record)| record.status == RobotStatus::Active);
+        let active_ids = BTreeSet::from_iter(records.into_iter().map(|(id, _)| id));
+        robots.retain(|robot| {
+            let part = list_parts(robot)
+                .into_iter()
+                .find(|id| active_ids.contains(id));
+            if let Some(id) = &part {
+                let message =
+                    format!("robot is not enrolled, and this may mean {id}, so it is not blocked");
+                plan.add_unapplied_id(&robot.0, UnappliedCause::Unknown, message);
+            }
+            part.is_none()
+        });
+    }
+}
+
+impl Client {
     /// Creates the plan of `changes` that the caller has checked, such as those of an import.
     pub async fn plan_entries(&self, changes: Vec<RobotChange>) -> ChangePlan {
         let mut plan = ChangePlan {
@@ -85,7 +214,7 @@ impl Client {
     }
 
     /// Reads the end of the log from f + 1 replicas, if they answer soon.
-    async fn read_baseline(&self) -> Baseline {
+    pub(crate) async fn read_baseline(&self) -> Baseline {
         let client = self
             .with_timeout(self.timeout.min(REVOCATION_READ_TIMEOUT))
             .with_stale_reads();
@@ -96,20 +225,29 @@ impl Client {
         )
     }
 
-    /// Does [`Self::plan_change`], but always waits for a quorum.
-    pub async fn plan_verified_change(
+    /// Reads what the plan for this cell needs. `given_robots` are its robots among the selector's IDs.
+    async fn create_draft(
         &self,
+        given_robots: Option<Vec<(RobotId, RobotRecord)>>,
         selector: &Selector,
         operation: &RobotOperation,
         options: PlanOptions,
-    ) -> Result<ChangePlan, ClientError> {
+    ) -> Result<CellDraft, ClientError> {
         let mut plan = ChangePlan {
             is_verified: true,
             options,
             ..ChangePlan::default()
         };
+        if given_robots.as_ref().is_some_and(Vec::is_empty) && selector.has_only_ids() {
+            let (selection, role) = (Selection::default(), Role::Viewer);
+            return Ok(CellDraft {
+                selection,
+                role,
+                plan,
+            });
+        }
         let (Selection { sites, mut robots }, role) = tokio::try_join!(
-            self.select_targets(selector, operation, &mut plan),
+            self.select_targets(given_robots, selector, &mut plan),
             self.get_preview_role(operation)
         )?;
         plan.exclude_label_case_variants(&mut robots, &selector.labels);
@@ -121,46 +259,30 @@ impl Client {
                 robots = self.plan_reinstatement(robots, selector, &mut plan).await?;
             }
             RobotOperation::Revoke if options.block_unknown_ids => {
-                self.exclude_unblockable_ids(&mut robots, &mut plan).await?;
-                self.exclude_compound_ids(&mut robots, &mut plan).await?
-            }
-            RobotOperation::Retire => check_retirement(&robots, selector)?,
-            RobotOperation::UpdateLabels { remove, .. } if !robots.is_empty() => {
-                check_label_keys(&robots, remove)?
+                self.exclude_unblockable_ids(&mut robots, &mut plan).await?
             }
             _ => {}
         }
-        if robots.is_empty() && plan.not_applied.is_empty() && plan.still_revoked.is_empty() {
-            return Err(InputError::NoMatch.into());
-        }
-        plan.add_changes(&sites, &robots, operation, &role)?;
-        let sequences = robots.iter().map(|(_, record)| record.last_sequence);
-        plan.baseline = Baseline::from_sequence(sequences.max().unwrap_or(0));
-        Ok(plan)
+        let selection = Selection { sites, robots };
+        Ok(CellDraft {
+            selection,
+            role,
+            plan,
+        })
     }
 
-    /// Selects the robots, and adds each given ID that selects none to `plan`.
+    /// Selects the robots, and adds each of `given_robots` that a condition excludes to `plan`.
     async fn select_targets(
         &self,
+        given_robots: Option<Vec<(RobotId, RobotRecord)>>,
         selector: &Selector,
-        operation: &RobotOperation,
         plan: &mut ChangePlan,
     ) -> Result<Selection, ClientError> {
-        if selector.ids.is_empty() {
+        let Some(given_robots) = given_robots else {
             return self.select_robots(selector).await;
-        }
-        let lookup = Lookup::new(operation, plan.options);
-        let (sites, mut robots) = tokio::try_join!(
-            self.get_site_directory(),
-            self.identify_robots(selector, lookup, plan)
-        )?;
-        let given_robots = robots.clone();
-        let filter = selector.create_filter(&sites)?;
-        let is_match = filter.create_predicate();
-        robots.retain(|(robot_id, record)| is_match(robot_id, record));
-        let robots = self
-            .filter_by_revocation(robots, &selector.revoked_by)
-            .await?;
+        };
+        let Selection { sites, robots } =
+            self.filter_robots(given_robots.clone(), selector).await?;
         for (robot_id, record) in given_robots {
             if robots
                 .binary_search_by(|(id, _)| id.cmp(&robot_id))
@@ -196,39 +318,6 @@ impl Client {
                 plan.add_unapplied_id(&robot_id, UnappliedCause::Unknown, message.into());
             }
         }
-        Ok(())
-    }
-
-    /// Reports the unknown `robots` whose ID contains that of an active robot, as a host name or the
-    /// range `a-1..a-4` does. Blocking one would be a success that leaves the robot trusted.
-    async fn exclude_compound_ids(
-        &self,
-        robots: &mut Vec<(RobotId, RobotRecord)>,
-        plan: &mut ChangePlan,
-    ) -> Result<(), ClientError> {
-        let list_parts = |(id, record): &(RobotId, RobotRecord)| {
-            let parts = id.as_str().split(['.', ':']);
-            let parts = parts.filter(|part| record.enrolment.is_none() && *part != id.as_str());
-            Vec::from_iter(parts.flat_map(scan_words).filter(resembles_id))
-        };
-        let parts = BTreeSet::from_iter(robots.iter().flat_map(list_parts));
-        if parts.is_empty() {
-            return Ok(());
-        }
-        let mut records = self.get_robots_with_ids(Vec::from_iter(parts)).await?;
-        records.retain(|(_, record)| record.status == RobotStatus::Active);
-        let active_ids = BTreeSet::from_iter(records.into_iter().map(|(id, _)| id));
-        robots.retain(|robot| {
-            let part = list_parts(robot)
-                .into_iter()
-                .find(|id| active_ids.contains(id));
-            if let Some(id) = &part {
-                let message =
-                    format!("robot is not enrolled, and this may mean {id}, so it is not blocked");
-                plan.add_unapplied_id(&robot.0, UnappliedCause::Unknown, message);
-            }
-            part.is_none()
-        });
         Ok(())
     }
 
@@ -268,20 +357,9 @@ impl ChangePlan {
         robots: &[(RobotId, RobotRecord)],
         operation: &RobotOperation,
         role: &Role,
-    ) -> Result<(), InputError> {
-        let actions: Vec<_> = robots
-            .iter()
-            .map(|(robot_id, record)| operation.plan_action(sites, robot_id, record))
-            .collect();
-        // An error that all robots share, such as an unknown zone, is an error of the operation.
-        if let Some(first @ Err(error)) = actions.first()
-            && !matches!(error, InputError::NotEnrolled(_))
-            && actions.iter().all(|action| action == first)
-        {
-            return Err(error.clone());
-        }
-        for ((robot_id, record), action) in robots.iter().zip(actions) {
-            let action = action
+    ) {
+        for (robot_id, record) in robots {
+            let action = (operation.plan_action(sites, robot_id, record))
                 .map_err(|error| error.to_string())
                 .and_then(|action| {
                     action
@@ -311,7 +389,41 @@ impl ChangePlan {
                 }
             }
         }
-        Ok(())
+    }
+}
+
+/// Makes the checks that concern the robots of all cells together.
+fn check_drafts(
+    drafts: &[(Client, CellDraft)],
+    selector: &Selector,
+    operation: &RobotOperation,
+) -> Result<(), InputError> {
+    let selections = drafts.iter().map(|(_, draft)| &draft.selection);
+    let records = (selections.clone()).flat_map(|selection| &selection.robots);
+    let records = Vec::from_iter(records.map(|(_, record)| record));
+    match operation {
+        RobotOperation::Retire => check_retirement(&records, selector)?,
+        RobotOperation::UpdateLabels { remove, .. } if !records.is_empty() => {
+            check_label_keys(&records, remove)?
+        }
+        RobotOperation::Reinstate => reinstatement::check_single_cause(
+            drafts.iter().map(|(_, draft)| &draft.plan),
+            selector,
+        )?,
+        _ => {}
+    }
+    let mut actions = selections.flat_map(|Selection { sites, robots }| {
+        (robots.iter()).map(|(robot_id, record)| operation.plan_action(sites, robot_id, record))
+    });
+    // An error that all robots share, such as an unknown zone, is an error of the operation.
+    match actions.next() {
+        Some(Err(error))
+            if !matches!(error, InputError::NotEnrolled(_))
+                && actions.all(|action| action.as_ref() == Err(&error)) =>
+        {
+            Err(error)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -333,13 +445,10 @@ fn is_already_in_effect(action: &RobotAction, record: &RobotRecord) -> bool {
 }
 
 /// A retired key can never be used again, so an active robot is retired only alone and by its ID.
-fn check_retirement(
-    robots: &[(RobotId, RobotRecord)],
-    selector: &Selector,
-) -> Result<(), InputError> {
+fn check_retirement(robots: &[&RobotRecord], selector: &Selector) -> Result<(), InputError> {
     let active_count = robots
         .iter()
-        .filter(|(_, record)| record.status == RobotStatus::Active)
+        .filter(|record| record.status == RobotStatus::Active)
         .count();
     if active_count > 0 && (robots.len() > 1 || selector.ids.is_empty()) {
         return Err(InputError::BulkRetirement { active_count });
@@ -348,13 +457,10 @@ fn check_retirement(
 }
 
 /// A key that no selected robot has is probably a typing error, so its removal must not succeed.
-fn check_label_keys(
-    robots: &[(RobotId, RobotRecord)],
-    removed_keys: &[String],
-) -> Result<(), InputError> {
+fn check_label_keys(robots: &[&RobotRecord], removed_keys: &[String]) -> Result<(), InputError> {
     let known_keys: BTreeSet<_> = robots
         .iter()
-        .filter_map(|(_, record)| record.enrolment.as_ref())
+        .filter_map(|record| record.enrolment.as_ref())
         .flat_map(|enrolment| enrolment.labels.iter().map(|(key, _)| key))
         .collect();
     match removed_keys

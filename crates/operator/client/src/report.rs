@@ -3,11 +3,12 @@
 use std::collections::HashSet;
 use std::fmt;
 
+use qlease_config::CellName;
 use qlease_core::RobotId;
 use qlease_registry::{DecisionDigest, Outcome, RobotAction, RobotChange};
 use serde::Serialize;
 
-use crate::{CorrectedId, StillRevokedRobot, UnappliedId};
+use crate::{CorrectedId, MissingCell, StillRevokedRobot, UnappliedId};
 
 /// The result of a bulk change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -40,6 +41,9 @@ pub struct ChangeReport {
     /// Describes the entries whose trust a resent removal reversed, and which may be newer than it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub reversed_entries: Vec<String>,
+    /// The selected cells that have not acknowledged the change.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub missing_cells: Vec<MissingCell>,
     /// The decisions that held the entries.
     pub decisions: Vec<DecisionReport>,
     /// The entries in order.
@@ -70,6 +74,8 @@ pub enum ChangeState {
     OtherCluster,
     /// The change was applied earlier, but whether it is still in force cannot be read.
     Unverifiable,
+    /// A cell did not answer the preview, so nothing is signed for it. The others' results are final.
+    Incomplete,
 }
 
 impl ChangeState {
@@ -85,7 +91,8 @@ impl ChangeState {
             | Self::Rejected
             | Self::Refused
             | Self::Discarded
-            | Self::Unverifiable => true,
+            | Self::Unverifiable
+            | Self::Incomplete => true,
             Self::NotSent | Self::OutcomeUnknown | Self::NeedsConfirmation | Self::OtherCluster => {
                 false
             }
@@ -96,6 +103,9 @@ impl ChangeState {
 /// The result of one decision of a bulk change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DecisionReport {
+    /// The cell, if the configuration names cells.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<CellName>,
     /// The digest by which its status can be queried.
     pub digest: DecisionDigest,
     /// Its audit log sequence, if it was acknowledged.
@@ -111,6 +121,9 @@ pub struct DecisionReport {
 /// The result of one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct EntryReport {
+    /// The cell, if the configuration names cells.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<CellName>,
     /// The robot.
     pub id: RobotId,
     /// The name of the action.
@@ -180,9 +193,9 @@ impl ChangeReport {
         if !self.state.is_pending() {
             message =
                 format!("the decision is committed, but its robots' state is unknown: {error}");
-            self.state = match error {
-                crate::ClientError::NoQuorum(_) => ChangeState::OutcomeUnknown,
-                _ => ChangeState::Unverifiable,
+            self.state = match error.lacks_quorum() {
+                true => ChangeState::OutcomeUnknown,
+                false => ChangeState::Unverifiable,
             };
         }
         (self.effective_at, self.decisions[0].error) = (None, Some(message));
@@ -208,6 +221,7 @@ impl ChangeReport {
             self.effective_at.get_or_insert_with(|| effective_at.into());
         }
         self.entries.push(EntryReport {
+            cell: None,
             id: change.robot_id.clone(),
             action: change.action.get_name(),
             result,

@@ -6,12 +6,14 @@ mod lookup;
 mod notes;
 mod spelling;
 
+use futures::future::join_all;
 use qlease_core::{Digest, RobotId, ZoneSet};
 use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::lookup::Lookup;
+use crate::fleet::{FleetReader, RecordScope};
 use crate::input::deserialize_labels;
 use crate::{ChangePlan, Client, ClientError, InputError, RobotView, SiteDirectory};
 
@@ -76,7 +78,7 @@ fn reject_empty_condition<T: Default + PartialEq, E: Error>(value: T) -> Result<
 }
 
 /// The robots that a [`Selector`] matched, at the versions that were read.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Selection {
     /// The names of sites and zones.
     pub sites: SiteDirectory,
@@ -160,13 +162,9 @@ impl Client {
             let page = self.get_robot_page(&filter, cursor, limit).await?;
             (page.robots, page.next_cursor)
         } else {
-            let mut plan = ChangePlan::default();
-            let mut robots = self
-                .identify_robots(selector, Lookup::READ, &mut plan)
-                .await?;
-            if let Some(invalid) = plan.not_applied.first() {
-                return Err(InputError::InvalidId(invalid.to_string()).into());
-            }
+            let reader = FleetReader::new(self.clone().into());
+            let result = reader.identify_listed_robots(selector).await;
+            let mut robots = reader.require_complete(result)?;
             robots.retain(|(id, _)| Some(id) > cursor.as_ref());
             let is_match = filter.create_predicate();
             robots.retain(|(id, record)| is_match(id, record));
@@ -178,6 +176,20 @@ impl Client {
             .filter_by_revocation(robots, &selector.revoked_by)
             .await?;
         Ok((Selection { sites, robots }, next_cursor))
+    }
+
+    /// Returns the `robots` that meet the conditions of `selector` other than its IDs.
+    pub(crate) async fn filter_robots(
+        &self,
+        mut robots: Vec<(RobotId, RobotRecord)>,
+        selector: &Selector,
+    ) -> Result<Selection, ClientError> {
+        let sites = self.get_site_directory().await?;
+        let filter = selector.create_filter(&sites)?;
+        let is_match = filter.create_predicate();
+        robots.retain(|(robot_id, record)| is_match(robot_id, record));
+        let robots = (self.filter_by_revocation(robots, &selector.revoked_by)).await?;
+        Ok(Selection { sites, robots })
     }
 
     /// Pairs each of `robot_ids` with its record, which is the default value for an unknown ID.
@@ -214,6 +226,43 @@ impl Client {
                     .any(|revocation| digests.contains(&revocation.digest))
             });
         Ok(covered.map(|(robot, _)| robot).collect())
+    }
+}
+
+impl FleetReader {
+    /// Reads the robots of each selected cell that `selector` matches.
+    pub(crate) async fn select_robots(
+        &self,
+        selector: &Selector,
+    ) -> Result<Vec<(Client, Selection)>, ClientError> {
+        if selector.ids.is_empty() {
+            let cells = self.list_selected_cells();
+            return Ok(self
+                .read_cells(&cells, |cell| cell.select_robots(selector))
+                .await);
+        }
+        let robots = self.identify_listed_robots(selector).await?;
+        let mut parts = self.split_robots(robots, RecordScope::All).await;
+        parts.retain(|(cell, robots)| self.is_selected(cell) && !robots.is_empty());
+        let filter_part = |(cell, robots): (Client, _)| async move {
+            let result = cell.filter_robots(robots, selector).await;
+            (cell, result)
+        };
+        Ok(self.keep_successes(join_all(parts.into_iter().map(filter_part)).await))
+    }
+
+    async fn identify_listed_robots(
+        &self,
+        selector: &Selector,
+    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let mut plan = ChangePlan::default();
+        let robots = self
+            .identify_robots(selector, Lookup::READ, &mut plan)
+            .await?;
+        match plan.not_applied.first() {
+            Some(invalid) => Err(InputError::InvalidId(invalid.to_string()).into()),
+            None => Ok(robots),
+        }
     }
 }
 
@@ -277,6 +326,11 @@ impl Selection {
 }
 
 impl RobotOperation {
+    /// Returns whether the operation can give no trust.
+    pub fn only_removes_trust(&self) -> bool {
+        matches!(self, Self::Revoke | Self::RemoveZones { .. } | Self::Retire)
+    }
+
     /// Returns whether the operation could change no robot.
     pub(crate) fn is_empty(&self) -> bool {
         match self {

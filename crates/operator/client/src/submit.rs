@@ -71,7 +71,7 @@ impl Client {
         self.sign_decision_at(command, reason, allocate_creation_time())
     }
 
-    fn sign_decision_at(
+    pub(crate) fn sign_decision_at(
         &self,
         command: Command,
         reason: &str,
@@ -99,7 +99,7 @@ impl Client {
         changes: Vec<RobotChange>,
         reason: &str,
     ) -> Vec<SignedDecision> {
-        self.sign_batches(&changes, None, reason)
+        self.sign_batches(&changes, None, reason, allocate_creation_time())
     }
 
     /// Does [`Self::sign_robot_changes`], as approvals if there is a `join_token`.
@@ -108,8 +108,8 @@ impl Client {
         changes: &[RobotChange],
         join_token: Option<JoinTokenKey>,
         reason: &str,
+        created_at: WallTime,
     ) -> Vec<SignedDecision> {
-        let created_at = allocate_creation_time();
         split_into_batches(changes)
             .into_iter()
             .map(|batch| match join_token {
@@ -365,7 +365,7 @@ impl Client {
 }
 
 /// Reads the clock, and never returns a value twice: the creation time identifies a change.
-fn allocate_creation_time() -> WallTime {
+pub(crate) fn allocate_creation_time() -> WallTime {
     static PREVIOUS_TIME: Mutex<WallTime> = Mutex::new(WallTime::ZERO);
     let mut previous_time = PREVIOUS_TIME.lock().unwrap_or_else(PoisonError::into_inner);
     loop {

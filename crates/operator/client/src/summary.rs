@@ -12,6 +12,9 @@ use crate::{EntryResult, SiteDirectory};
 /// One entry of the audit log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct DecisionSummary {
+    /// The cell of the log, if the configuration names cells.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cell: Option<qlease_config::CellName>,
     /// The decision's index in the audit log, from 1.
     pub sequence: u64,
     /// The decision's digest.
@@ -92,6 +95,7 @@ impl SiteDirectory {
         let rejected_count = record.outcomes.len() - applied_count;
         let (person, reason) = split_reason(&signed.decision.reason);
         DecisionSummary {
+            cell: self.cell.clone(),
             result: match (applied_count, rejected_count) {
                 (_, 0) => DecisionResult::Applied,
                 (0, _) => DecisionResult::Rejected,

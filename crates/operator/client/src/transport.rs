@@ -69,7 +69,7 @@ impl Transport {
                     [Lane::General, Lane::Urgent, Lane::Status].map(|lane| {
                         ReplicaConnection::spawn(
                             ReplicaId(index),
-                            lane,
+                            options.connects_on_demand || matches!(lane, Lane::Status),
                             address.to_string(),
                             identity.clone(),
                             tasks,

@@ -61,8 +61,8 @@ pub fn accept_sockets<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
-/// Returns the resulting limit. Idle handshakes alone would exhaust the usual 1,024.
-fn raise_file_limit() -> u64 {
+/// Raises the limit on open files, and returns it. Idle handshakes alone would exhaust the usual 1,024.
+pub fn raise_file_limit() -> u64 {
     let mut limit = getrlimit(Resource::Nofile);
     limit.current = limit.maximum;
     if let Err(error) = setrlimit(Resource::Nofile, limit) {

@@ -22,7 +22,7 @@ mod progress;
 mod queue;
 mod tls;
 
-pub use accept::{ConnectionTasks, accept_sockets};
+pub use accept::{ConnectionTasks, accept_sockets, raise_file_limit};
 pub use connection::{Connection, Endpoint, Protocol, ServerKey, connect};
 pub use error::{NetError, SendError};
 pub use fan_out::{CallTimeout, call_all_addresses, join_by_ip_version};

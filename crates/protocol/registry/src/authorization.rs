@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{ClusterId, Digest, SiteId};
 
 use crate::{
-    Command, DecisionDigest, JoinToken, JoinTokenKey, Operator, Registry, RobotAction, Role,
-    SignedDecision, VerifiedSignatures,
+    Command, Configuration, DecisionDigest, JoinToken, JoinTokenKey, Operator, Registry,
+    RobotAction, Role, SignedDecision, VerifiedSignatures,
 };
 
 /// Why a replica refuses a whole decision or a query. A refused decision leaves no record.
@@ -49,10 +49,16 @@ impl Rejection {
     /// configuration change that names an earlier version.
     pub fn is_final(&self, signed: &SignedDecision) -> bool {
         match self {
-            Self::WrongCluster { .. }
-            | Self::MissingAuthorApproval(_)
-            | Self::NotPermitted(_)
-            | Self::TooFewApprovals { .. } => true,
+            Self::WrongCluster { .. } | Self::MissingAuthorApproval(_) | Self::NotPermitted(_) => {
+                true
+            }
+            Self::TooFewApprovals { .. } => !matches!(
+                signed.decision.command,
+                Command::Configure {
+                    expected_version: Configuration::ANY_VERSION,
+                    ..
+                }
+            ),
             Self::RemovedOperator(fingerprint) => *fingerprint == signed.decision.author,
             Self::Invalid(_)
             | Self::UnknownOperator(_)

@@ -548,7 +548,10 @@ impl<'a> BlockExecutor<'a> {
             && self.registry.rules_version >= RulesVersion::V2;
         let addition_count = self.registry.operator_addition_count;
         let valid_versions = configuration.version - addition_count..=configuration.version;
-        if !(is_addition && valid_versions.contains(&expected)) {
+        let is_unconditional = expected == crate::Configuration::ANY_VERSION
+            && matches!(change, ConfigurationChange::RemoveOperator(_))
+            && self.registry.rules_version >= RulesVersion::V5;
+        if !(is_unconditional || is_addition && valid_versions.contains(&expected)) {
             configuration.check_version(expected)?;
         }
         if change.changes_epoch() && self.effects.next_trust_bundle.is_some() {

@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{Digest, Epoch, PublicKey, ReplicaId, ReplicaKeys, SignatureSuite, TrustBundle};
 
 use crate::limits::OPERATOR_COUNT_MAX;
-use crate::{ConfigurationChange, EntryError, Operator, Registry, Role, RulesVersion};
+use crate::{
+    ConfigurationChange, EntryError, Operator, Registry, Role, RulesVersion, SignedDecision,
+};
 
 /// The part of the state that only a threshold of administrators can change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +29,19 @@ pub struct Configuration {
 }
 
 impl Configuration {
+    /// The expected version of an operator's removal that applies at any version. Needs rules version 5.
+    pub const ANY_VERSION: u64 = u64::MAX;
+
+    /// Counts the approvals of `signed` that name an administrator.
+    pub fn count_approvals(&self, signed: &SignedDecision) -> u8 {
+        let signers =
+            (signed.approvals.iter()).filter_map(|approval| self.operators.get(&approval.signer));
+        let count = signers
+            .filter(|signer| signer.role == Role::Administrator)
+            .count();
+        count.try_into().unwrap_or(u8::MAX)
+    }
+
     /// Returns the number of operators with the administrator role.
     fn count_administrators(&self) -> u32 {
         let operators = self.operators.values();

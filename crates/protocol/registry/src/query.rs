@@ -85,6 +85,11 @@ pub enum Query {
     Lineage,
     /// The page with this index of the state at which the log starts. Needs rules version 5.
     BasePage(u32),
+    /// For each of at most [`PAGE_ROBOT_COUNT_MAX`] key hashes, whether a robot has or had it. Needs
+    /// rules version 5.
+    RobotKeyUses(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")] Vec<Digest>,
+    ),
 }
 
 /// A result with the state at which a replica computed it.
@@ -145,6 +150,7 @@ pub enum QueryResult {
     BasePage(crate::StatePage),
     /// Replaces `LogEntries` if the log starts after `first_sequence`. It has the sequence before the first entry.
     LogStart(u64),
+    RobotKeyUses(Vec<bool>),
 }
 
 /// The end of the audit log.

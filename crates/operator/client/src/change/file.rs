@@ -1,11 +1,12 @@
 //! The file of a saved change, and its migration from the files of earlier releases.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use qlease_config::{ConfigError, read_file};
-use qlease_core::{Digest, codec};
+use qlease_core::{ClusterId, Digest, RobotId, codec};
 use qlease_registry::SignedDecision;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,10 @@ pub(super) struct Intent {
     /// Whether a quorum confirmed the IDs.
     #[serde(default)]
     pub(super) is_verified: bool,
+    #[serde(default)]
+    pub(super) other_cell_ids: BTreeSet<RobotId>,
+    #[serde(default)]
+    pub(super) unverified_clusters: Vec<ClusterId>,
 }
 
 impl SavedChange {

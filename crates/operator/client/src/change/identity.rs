@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::{Digest, WallTime};
 use qlease_registry::{
     Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
@@ -37,14 +38,7 @@ impl Client {
             return Ok(expanded);
         }
         for digest in digests {
-            let Some(record) = self.find_decision(*digest).await? else {
-                continue;
-            };
-            let Some(given) = self
-                .find_log_entry(record.sequence)
-                .await?
-                .filter(is_revocation)
-            else {
+            let Some(given) = self.find_fleet_entry(*digest).await?.filter(is_revocation) else {
                 continue;
             };
             let identity = get_change_identity(&given.signed.decision);
@@ -62,6 +56,26 @@ impl Client {
         Ok(expanded)
     }
 
+    /// Finds the entry with `digest` in this cell's log, or else in that of another cell that answers.
+    async fn find_fleet_entry(
+        &self,
+        digest: DecisionDigest,
+    ) -> Result<Option<LogEntry>, ClientError> {
+        if let Some(record) = self.find_decision(digest).await? {
+            return self.find_log_entry(record.sequence).await;
+        }
+        let mut reads = FuturesUnordered::new();
+        for cell in self.iter_other_cells() {
+            reads.push(async move { (cell, cell.find_decision(digest).await) });
+        }
+        while let Some((cell, result)) = reads.next().await {
+            if let Ok(Some(record)) = result {
+                return cell.find_log_entry(record.sequence).await;
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns a subset of `sequences` with all the decisions that have the author and reason of `given`.
     async fn narrow_by_author_and_reason(
         &self,
@@ -74,7 +88,9 @@ impl Client {
         {
             let query = Query::LogMatches(LogSearch {
                 filter: LogFilter {
-                    operator: Some(given.get_author_name().into()),
+                    // One key can have another name in each cell.
+                    operator: (given.signed.decision.cluster_id == self.get_cluster_id())
+                        .then(|| given.get_author_name().into()),
                     reason: Some(split_reason(&given.signed.decision.reason).1.into()),
                     ..LogFilter::default()
                 },

@@ -191,7 +191,7 @@ impl Client {
 
     /// Deletes the changes that other processes saved before `change`, and that would add nothing to it.
     pub(super) fn remove_superseded_changes(&self, store: &PendingStore, change: &SignedChange) {
-        if change.earlier_files.is_empty() {
+        if change.earlier_files.is_empty() || change.decisions.is_empty() {
             return;
         }
         let is_superseded = change.create_superseded_predicate();

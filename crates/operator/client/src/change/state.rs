@@ -44,6 +44,8 @@ pub struct SignedChange {
     pub(super) reversed_entries: Vec<String>,
     /// Whether the files stay after a final result other than success.
     pub(super) keeps_failure: bool,
+    /// Whether the IDs that this cell lacks may be robots of one that has not answered.
+    pub(crate) awaits_other_cell: bool,
     /// The applied entries that are no longer in force.
     pub(super) undone_ids: Vec<UnappliedId>,
 }
@@ -102,6 +104,8 @@ impl SignedChange {
             not_applied: self.plan.not_applied.clone(),
             baseline: self.plan.baseline.clone(),
             is_verified: self.plan.is_verified,
+            other_cell_ids: self.plan.other_cell_ids.clone(),
+            unverified_clusters: self.plan.unverified_clusters.clone(),
         }
     }
 
@@ -110,6 +114,8 @@ impl SignedChange {
             not_applied: intent.not_applied,
             baseline: intent.baseline,
             is_verified: intent.is_verified,
+            other_cell_ids: intent.other_cell_ids,
+            unverified_clusters: intent.unverified_clusters,
             ..ChangePlan::default()
         };
         plan.options.block_unknown_ids = intent.block_unknown_ids;
@@ -143,6 +149,12 @@ impl SignedChange {
         };
         self.decisions.extend(decisions);
         self.states.resize(self.decisions.len(), state);
+    }
+
+    /// Returns whether other cells have all its robots, so that it only covers a duplicate.
+    pub(super) fn has_only_other_cell_ids(&self) -> bool {
+        let ids = &self.plan.other_cell_ids;
+        !ids.is_empty() && (self.list_entries()).all(|(entry, _)| ids.contains(&entry.robot_id))
     }
 
     pub(super) fn is_file_deleted(&self) -> bool {
@@ -230,9 +242,9 @@ impl SignedChange {
     pub(super) fn create_report(&self, effective_at: &str) -> ChangeReport {
         let mut plan = self.plan.clone();
         let not_enrolled = EntryResult::from(&Outcome::Rejected(EntryError::NotEnrolled));
-        if !plan.is_verified {
+        if !plan.is_verified && !self.awaits_other_cell {
             for (entry, result) in self.list_entries() {
-                if result == not_enrolled {
+                if result == not_enrolled && !plan.other_cell_ids.contains(&entry.robot_id) {
                     plan.add_unapplied_id(
                         &entry.robot_id,
                         UnappliedCause::Unknown,
@@ -284,7 +296,15 @@ impl SignedChange {
                 && (result == not_enrolled || matches!(result, EntryResult::Applied { .. }));
             let is_named_by_plan = ineligible_ids.contains(entry.robot_id.as_str())
                 && matches!(result, EntryResult::Rejected { .. });
-            if !is_replaced && !is_corrected_later && !is_named_by_plan {
+            let is_of_other_cell =
+                result == not_enrolled && plan.other_cell_ids.contains(&entry.robot_id);
+            if !is_replaced && !is_corrected_later && !is_named_by_plan && !is_of_other_cell {
+                let is_open = self.awaits_other_cell && result == not_enrolled;
+                let result = if is_open {
+                    EntryResult::Unknown
+                } else {
+                    result
+                };
                 report.add_entry(entry, result, effective_at);
             }
         }
@@ -324,6 +344,7 @@ impl SignedChange {
             .as_ref()
             .filter(|path| state.is_saved && !is_deleted(path));
         DecisionReport {
+            cell: None,
             digest: signed.compute_digest(),
             sequence: match state.result {
                 AttemptResult::Acknowledged { sequence, .. } => Some(sequence),

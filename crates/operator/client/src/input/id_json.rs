@@ -9,11 +9,11 @@ use super::id_rows::{Column, IdList, Row, RowContent};
 use super::id_table::find_column;
 
 /// The fields of a robot in qlease's own output, of which the first three are always present.
-const ROBOT_FIELDS: [&str; 8] = [
-    "id", "status", "version", "site", "zones", "labels", "key_hash", "mode",
+const ROBOT_FIELDS: [&str; 9] = [
+    "id", "status", "version", "site", "zones", "labels", "key_hash", "mode", "cell",
 ];
 /// The same for an entry in the report of a change.
-const ENTRY_FIELDS: [&str; 5] = ["id", "action", "result", "version", "error"];
+const ENTRY_FIELDS: [&str; 6] = ["id", "action", "result", "version", "error", "cell"];
 
 /// Longest path of a field in bytes. Each cell repeats its path.
 const PATH_SIZE_MAX: usize = 200;

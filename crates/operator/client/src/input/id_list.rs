@@ -85,7 +85,8 @@ fn read_lines(text: &str) -> IdList {
     let mut rows = Vec::new();
     for (number, line) in (1..).zip(text.lines()) {
         let folded_line = fold_text(line);
-        if is_blank(line) || folded_line.split_whitespace().eq(ROBOT_LIST_HEADER) {
+        let names = folded_line.split_whitespace();
+        if is_blank(line) || names.filter(|name| *name != "CELL").eq(ROBOT_LIST_HEADER) {
             continue;
         }
         let (item_number, marker, content) = split_markers(folded_line.trim());
@@ -155,11 +156,13 @@ fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
     let is_labels = |cell: &str| cell.split(';').all(|label| label.contains('='));
     let cells = Vec::from_iter(cells);
     let (name_cells, labels) = match &cells[..] {
-        ["-"] => (&[][..], ""),
+        // An ID without a site, and its cell if it has one.
+        ["-"] | ["-", "-"] => (&[][..], ""),
+        [_, "-"] => (&cells[..1], ""),
         [names @ .., labels] if !names.is_empty() && is_labels(labels) => (names, *labels),
         names => (names, ""),
     };
-    if name_cells.len() > 2 || !name_cells.iter().all(|cell| is_names(cell)) {
+    if name_cells.len() > 3 || !name_cells.iter().all(|cell| is_names(cell)) {
         return None;
     }
     let mut free_cells = FreeCells::default();

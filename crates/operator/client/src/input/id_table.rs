@@ -7,8 +7,8 @@ use qlease_registry::{RobotAction, RobotStatus};
 use super::id_rows::{Column, FreeCells, IdList, Row, RowContent};
 use super::words::{clean_word, has_digit, is_blank, is_mistyped_id, resembles_id, scan_words};
 use crate::inventory::{
-    AUDIT_HEADER, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX, normalize_column_name,
-    read_records,
+    AUDIT_HEADER, CELL_COLUMN, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX,
+    normalize_column_name, read_records,
 };
 
 /// Replaces the padding of a table that is aligned with spaces.
@@ -161,7 +161,9 @@ impl Table {
         let names = || names.iter().map(String::as_str);
         let has_only = |header: &[&str]| {
             let header = Vec::from_iter(header.iter().map(|name| normalize_column_name(name)));
-            names().all(|name| name.is_empty() || header.iter().any(|own| own == name))
+            names().all(|name| {
+                name.is_empty() || name == CELL_COLUMN || header.iter().any(|own| own == name)
+            })
         };
         let (header, id_index) =
             if has_only(&INVENTORY_HEADER) && find_column(names(), "keyhash").is_some() {
@@ -286,7 +288,7 @@ impl Layout {
         let mut free_cells = FreeCells::default();
         for (name, cell) in self.list_own_cells(row) {
             match &name[..] {
-                "site" | "zones" => free_cells.add_names(cell),
+                "site" | "zones" | CELL_COLUMN => free_cells.add_names(cell),
                 "labels" => free_cells.add_labels(cell),
                 _ => {}
             }

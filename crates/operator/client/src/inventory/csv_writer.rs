@@ -2,12 +2,15 @@
 
 use std::io::{self, Write};
 
+use qlease_config::CellName;
 use qlease_core::Digest;
 use qlease_registry::RobotStatus;
 
 use crate::input::format_labels;
 use crate::{DecisionSummary, RobotView};
 
+/// Follows either header if the configuration names cells.
+pub(crate) const CELL_COLUMN: &str = "cell";
 pub(crate) const INVENTORY_HEADER: [&str; 6] =
     ["id", "site", "zones", "key_hash", "labels", "status"];
 pub(crate) const AUDIT_HEADER: [&str; 11] = [
@@ -31,7 +34,7 @@ pub fn write_inventory_csv(
     retired_keys: &[Digest],
 ) -> io::Result<()> {
     let rows = robots.iter().map(|robot| {
-        [
+        let row = [
             robot.id.to_string(),
             robot.site.clone().unwrap_or_default(),
             robot.zones.join(";"),
@@ -41,20 +44,25 @@ pub fn write_inventory_csv(
                 .unwrap_or_default(),
             format_labels(&robot.labels),
             robot.status.to_string(),
-        ]
+        ];
+        (row, robot.cell.as_ref())
     });
     let status = RobotStatus::Retired.to_string();
-    let key_rows = retired_keys
-        .iter()
-        .map(|key_hash| ["", "", "", &key_hash.to_string(), "", &status].map(String::from));
-    write_rows(output, INVENTORY_HEADER, rows.chain(key_rows))
+    let key_rows = retired_keys.iter().map(|key_hash| {
+        (
+            ["", "", "", &key_hash.to_string(), "", &status].map(String::from),
+            None,
+        )
+    });
+    let has_cells = robots.iter().any(|robot| robot.cell.is_some());
+    write_rows(output, INVENTORY_HEADER, has_cells, rows.chain(key_rows))
 }
 
 /// Writes one row for each entry of `decisions`.
 pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io::Result<()> {
     let rows = decisions.iter().flat_map(|decision| {
         decision.entries.iter().map(|entry| {
-            [
+            let row = [
                 decision.sequence.to_string(),
                 decision.created_at.clone(),
                 decision.author.clone(),
@@ -66,24 +74,32 @@ pub fn write_audit_csv(output: impl Write, decisions: &[DecisionSummary]) -> io:
                 decision.reason.clone(),
                 decision.digest.to_string(),
                 decision.person.clone().unwrap_or_default(),
-            ]
+            ];
+            (row, decision.cell.as_ref())
         })
     });
-    write_rows(output, AUDIT_HEADER, rows)
+    let has_cells = decisions.iter().any(|decision| decision.cell.is_some());
+    write_rows(output, AUDIT_HEADER, has_cells, rows)
 }
 
 /// Every cell is quoted, so a spreadsheet that splits at semicolons cannot start a formula there.
-fn write_rows<const N: usize>(
+fn write_rows<'a, const N: usize>(
     output: impl Write,
     header: [&str; N],
-    rows: impl Iterator<Item = [String; N]>,
+    has_cell_column: bool,
+    rows: impl Iterator<Item = ([String; N], Option<&'a CellName>)>,
 ) -> io::Result<()> {
     let mut writer = csv::WriterBuilder::new()
         .quote_style(csv::QuoteStyle::Always)
         .from_writer(output);
-    writer.write_record(header)?;
-    for row in rows {
-        writer.write_record(row.map(escape_formula))?;
+    writer.write_record(
+        header
+            .into_iter()
+            .chain(has_cell_column.then_some(CELL_COLUMN)),
+    )?;
+    for (row, cell) in rows {
+        let cell = has_cell_column.then(|| cell.map(ToString::to_string).unwrap_or_default());
+        writer.write_record(row.map(escape_formula).into_iter().chain(cell))?;
     }
     writer.flush()
 }

@@ -38,7 +38,7 @@ impl Client {
         };
         let mut robot_counts = count_covered_robots(&robot_revocations);
         robot_counts.retain(|revocation, _| is_lifted(&revocation));
-        let undescribed_count = robot_counts
+        plan.undescribed_revocation_count = robot_counts
             .len()
             .saturating_sub(DESCRIBED_REVOCATION_COUNT_MAX)
             + robot_revocations
@@ -47,19 +47,7 @@ impl Client {
                 .count();
         plan.revocations = self.describe_revocations(robot_counts).await?;
 
-        if plan.options.lift_all_revocations {
-            return Ok(robots);
-        }
-        if selector.revoked_by.is_empty() {
-            // The decisions into which one large change is split share their time, author and reason.
-            let changes: BTreeSet<_> = plan
-                .revocations
-                .iter()
-                .map(|summary| (summary.signed_at, &summary.author, &summary.reason))
-                .collect();
-            if changes.len() + undescribed_count > 1 {
-                return Err(InputError::MixedRevocations(plan.revocations.clone()).into());
-            }
+        if plan.options.lift_all_revocations || selector.revoked_by.is_empty() {
             return Ok(robots);
         }
 
@@ -149,6 +137,24 @@ impl Client {
             .try_collect()
             .await
     }
+}
+
+/// Fails if `plans` would lift several revocations, unless the operator has named them or asked for all.
+pub(super) fn check_single_cause<'a>(
+    plans: impl Iterator<Item = &'a ChangePlan> + Clone,
+    selector: &Selector,
+) -> Result<(), InputError> {
+    let plans =
+        plans.filter(|plan| !plan.options.lift_all_revocations && selector.revoked_by.is_empty());
+    let revocations = plans.clone().flat_map(|plan| &plan.revocations);
+    // The decisions of one change share their time, author and reason, also across cells.
+    let changes =
+        (revocations.clone()).map(|summary| (summary.signed_at, &summary.author, &summary.reason));
+    let undescribed_count: usize = plans.map(|plan| plan.undescribed_revocation_count).sum();
+    if BTreeSet::from_iter(changes).len() + undescribed_count > 1 {
+        return Err(InputError::MixedRevocations(revocations.cloned().collect()));
+    }
+    Ok(())
 }
 
 fn count_covered_robots(robot_revocations: &[Revocations]) -> BTreeMap<Revocation, usize> {

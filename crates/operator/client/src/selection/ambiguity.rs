@@ -8,12 +8,12 @@ use qlease_core::RobotId;
 use super::ids::{SelectorLists, describe_unknown_id};
 use super::lookup::UnknownIds;
 use super::spelling::{Matches, Search};
+use crate::fleet::FleetReader;
 use crate::input::{
     IdList, Row, RowContent, clean_word, has_digit, is_mistyped_id, resembles_id, scan_words,
 };
 use crate::{
-    AmbiguousList, Client, ClientError, InputError, ListRow, TableColumn, UnappliedCause,
-    UnappliedId,
+    AmbiguousList, ClientError, InputError, ListRow, TableColumn, UnappliedCause, UnappliedId,
 };
 
 /// Most characters of a row that are kept.
@@ -73,13 +73,9 @@ impl AmbiguousList {
     }
 }
 
-impl Client {
+impl FleetReader {
     /// Adds every word of `lists` to `matches`.
-    pub(super) async fn match_mentions(
-        &self,
-        lists: &SelectorLists<'_>,
-        matches: &mut Matches,
-    ) -> Result<(), ClientError> {
+    pub(super) async fn match_mentions(&self, lists: &SelectorLists<'_>, matches: &mut Matches) {
         let rows = lists.classify_rows(matches);
         let words = rows.flat_map(|(row, is_text)| list_mentions(row, is_text, matches));
         let cells = lists
@@ -112,7 +108,8 @@ impl SelectorLists<'_> {
 fn list_mentions(row: &Row, is_text: bool, matches: &Matches) -> Vec<RobotId> {
     let words = row.get_words().iter().cloned();
     let is_own_row = matches!(row.content, RowContent::Robot(_));
-    if !is_text || is_own_row && !matches.is_verified {
+    let is_found = |word| matches.find_robot(word).is_some();
+    if !is_text || is_own_row && !matches.is_verified && !row.get_words().iter().any(is_found) {
         return words.collect();
     }
     // An ID can start or end with the punctuation that a scan removes.

@@ -13,11 +13,12 @@ use qlease_registry::{EntryError, RobotRecord, RobotStatus};
 use super::lookup::{Lookup, UnknownIds};
 use super::notes::KnownNames;
 use super::spelling::{Matches, Search};
+use crate::fleet::FleetReader;
 use crate::input::{IdList, Row, RowContent, is_mistyped_id, read_id_list, resembles_id};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::{
-    AmbiguousList, ChangePlan, Client, ClientError, CorrectedId, InputError, RobotOperation,
-    Selector, UnappliedCause, UnappliedId,
+    AmbiguousList, ChangePlan, CorrectedId, InputError, RobotOperation, Selector, UnappliedCause,
+    UnappliedId,
 };
 
 /// The syntax of all IDs of a selector.
@@ -33,26 +34,26 @@ pub(super) struct SelectorLists<'a> {
     has_checked_cells: bool,
 }
 
-impl Client {
+impl FleetReader {
     /// Returns the robots that the IDs of `selector` name, in ID order. Adds all other IDs to `plan`.
     pub(crate) async fn identify_robots(
         &self,
         selector: &Selector,
         lookup: Lookup,
         plan: &mut ChangePlan,
-    ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+    ) -> Result<Vec<(RobotId, RobotRecord)>, InputError> {
         let mut lists = SelectorLists::read(selector)?;
         if lists
             .iter_rows()
             .any(|(_, row)| !row.free_cells.names.is_empty())
         {
-            lists.known_names = KnownNames::new(&self.get_full_site_directory().await?);
+            lists.known_names = KnownNames::new(&self.list_names().await);
         }
-        let mut matches = self.match_lists(&lists, lookup).await?;
-        let has_better_column = self.has_better_column(&lists, &matches).await?;
+        let mut matches = self.match_lists(&lists, lookup).await;
+        let has_better_column = self.has_better_column(&lists, &matches).await;
         if has_better_column || lists.is_ambiguous(&matches) {
             // This search has no timeout, so it can find a spelling that the first one missed.
-            self.match_mentions(&lists, &mut matches).await?;
+            self.match_mentions(&lists, &mut matches).await;
             if has_better_column || lists.is_ambiguous(&matches) {
                 return Err(AmbiguousList::new(&lists, &matches).into());
             }
@@ -78,25 +79,29 @@ impl Client {
             }
         }
         matches.add_suggestions(&mut plan.not_applied);
+        // Only a robot shows that the column holds IDs, and not the keys of a database.
+        plan.options.block_unknown_ids &=
+            matches.is_verified || selector.column.is_none() || lists.has_robot(&matches, |_| true);
         plan.skipped_titles = lists.list_titles();
         Ok(Vec::from_iter(robots))
     }
 
     /// Returns the IDs to revoke without a quorum. The state of f + 1 replicas is authentic but may be
     /// stale, so it only shows whether the text is ambiguous, and removes no ID.
-    pub async fn list_ids_without_quorum(
+    pub(crate) async fn list_ids_without_quorum(
         &self,
         selector: &Selector,
         plan: &mut ChangePlan,
     ) -> Result<Vec<RobotId>, InputError> {
         let lookup = Lookup::new(&RobotOperation::Revoke, plan.options);
         let ids = selector.list_ids(plan, true)?;
-        let (client, mut stale_plan) = (self.with_stale_reads(), ChangePlan::default());
-        let check = client.identify_robots(selector, lookup, &mut stale_plan);
+        let mut stale_plan = ChangePlan::default();
+        let check = self.identify_robots(selector, lookup, &mut stale_plan);
         match tokio::time::timeout(REVOCATION_READ_TIMEOUT, check).await {
+            _ if !self.is_complete() => selector.list_unverified_ids(plan),
             Ok(Ok(_)) => Ok(ids),
             // A list without any known robot may name only new ones.
-            Ok(Err(ClientError::Input(InputError::AmbiguousList(mut list))))
+            Ok(Err(InputError::AmbiguousList(mut list)))
                 if list.rows.iter().any(|row| !row.ids.is_empty()) =>
             {
                 list.is_verified = false;
@@ -106,15 +111,11 @@ impl Client {
         }
     }
 
-    async fn match_lists(
-        &self,
-        lists: &SelectorLists<'_>,
-        lookup: Lookup,
-    ) -> Result<Matches, ClientError> {
+    async fn match_lists(&self, lists: &SelectorLists<'_>, lookup: Lookup) -> Matches {
         let mut matches = Matches::new(lookup);
         let dropped_words = lists.iter_rows().flat_map(|(_, row)| &row.dropped_words);
         self.read_exact_ids(dropped_words.cloned(), &mut matches)
-            .await?;
+            .await;
         let mut words = lists.collect_words();
         // These may spell a robot in another letter case.
         for (_, row) in lists.iter_rows() {
@@ -123,30 +124,26 @@ impl Client {
         }
         // Programs read robots by their exact IDs, and must not wait for a search.
         if lookup.unknown_ids == UnknownIds::List && lists.has_only_arguments() {
-            self.read_exact_ids(words, &mut matches).await?;
+            self.read_exact_ids(words, &mut matches).await;
         } else {
             let search = match lists.invalid_ids.is_empty() {
                 true => Search::UnknownWords,
                 false => Search::Always,
             };
-            self.match_spellings(words, search, &mut matches).await?;
+            self.match_spellings(words, search, &mut matches).await;
         }
-        Ok(matches)
+        matches
     }
 
     /// Returns whether the named column has no robot and another has one, as when it holds database keys.
-    async fn has_better_column(
-        &self,
-        lists: &SelectorLists<'_>,
-        matches: &Matches,
-    ) -> Result<bool, ClientError> {
+    async fn has_better_column(&self, lists: &SelectorLists<'_>, matches: &Matches) -> bool {
         if lists.selector.column.is_none() || lists.has_robot(matches, |_| true) {
-            return Ok(false);
+            return false;
         }
         let mut matches = Matches::new(matches.lookup);
         let words = BTreeSet::from_iter(lists.list_columns().into_iter().flat_map(|(_, ids)| ids));
-        self.read_exact_ids(words.clone(), &mut matches).await?;
-        Ok(words.iter().any(|word| matches.find_robot(word).is_some()))
+        self.read_exact_ids(words.clone(), &mut matches).await;
+        words.iter().any(|word| matches.find_robot(word).is_some())
     }
 }
 
@@ -155,6 +152,11 @@ impl Selector {
     /// output show that a word without a digit is an ID. Adds the invalid ones to `plan`.
     pub fn list_unverified_ids(&self, plan: &mut ChangePlan) -> Result<Vec<RobotId>, InputError> {
         self.list_ids(plan, false)
+    }
+
+    /// Lists the words that must be IDs.
+    pub(crate) fn list_words(&self) -> Result<BTreeSet<RobotId>, InputError> {
+        Ok(SelectorLists::read(self)?.collect_words())
     }
 
     fn list_ids(
@@ -241,9 +243,8 @@ impl<'a> SelectorLists<'a> {
     ) -> impl Iterator<Item = (&'b Row, bool)> {
         let lookup = matches.lookup;
         // `a-1 not a-2` must not block "not", and revoke both robots.
-        let accepts_any_argument = !matches.is_verified
-            || lookup.unknown_ids == UnknownIds::List
-            || lookup.unknown_ids == UnknownIds::Block
+        let accepts_any_argument = lookup.unknown_ids == UnknownIds::List
+            || (!matches.is_verified || lookup.unknown_ids == UnknownIds::Block)
                 && !self.has_robot(matches, |index| self.selector.is_argument(index));
         self.iter_rows().map(move |(index, row)| {
             let is_id = |word: &RobotId| {
@@ -251,17 +252,18 @@ impl<'a> SelectorLists<'a> {
                     || is_mistyped_id(word) && lookup.unknown_ids != UnknownIds::Refuse
                     || accepts_any_argument && self.selector.is_argument(index)
             };
-            let hides_robot = if matches.is_verified {
-                let mut words = row.dropped_words.iter().chain(&row.joined_words);
-                words.any(|word| matches.find_robot(word).is_some())
-            } else {
-                row.dropped_words.iter().any(resembles_id) || !row.joined_words.is_empty()
-            };
+            let mut skipped_words = row.dropped_words.iter().chain(&row.joined_words);
+            let hides_robot = skipped_words.any(|word| matches.find_robot(word).is_some())
+                || !matches.is_verified
+                    && (row.dropped_words.iter().any(resembles_id) || !row.joined_words.is_empty());
             let is_understood = match &row.content {
                 RowContent::Words(words) => words.iter().all(is_id),
-                RowContent::Robot(id) if matches.is_verified => (matches.find_robot(id))
-                    .is_none_or(|(_, record)| !self.known_names.has_note(row, record)),
-                RowContent::Robot(_) => self.has_checked_cells || row.free_cells.is_empty(),
+                RowContent::Robot(id) => match matches.find_robot(id) {
+                    Some((_, record)) => !self.known_names.has_note(row, record),
+                    None => {
+                        matches.is_verified || self.has_checked_cells || row.free_cells.is_empty()
+                    }
+                },
                 RowContent::Text => false,
             };
             (row, !is_understood || hides_robot)
@@ -301,6 +303,9 @@ pub(super) fn describe_unknown_id(word: &RobotId, matches: &Matches) -> String {
     let mut message = EntryError::NotEnrolled.to_string();
     if matches.get_record(word).status == RobotStatus::Revoked {
         message += ", and a revocation blocks this ID";
+    }
+    if !matches.is_verified {
+        message += " in a cell that answered";
     }
     if !matches.is_search_complete {
         message += "; the search for other spellings timed out";

@@ -42,7 +42,7 @@ impl Lookup {
         }
     }
 
-    pub(super) fn is_known(self, record: &RobotRecord) -> bool {
+    pub(crate) fn is_known(self, record: &RobotRecord) -> bool {
         match record.status {
             RobotStatus::Active | RobotStatus::Retired => true,
             RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,

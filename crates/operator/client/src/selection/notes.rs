@@ -5,16 +5,15 @@ use std::collections::HashSet;
 use qlease_core::RobotId;
 use qlease_registry::RobotRecord;
 
-use crate::SiteDirectory;
 use crate::input::{Row, fold_text};
 
-/// The names of all sites and zones. Names never change, so output of any age has no other.
+/// The names of all cells, sites and zones. Names never change, so output of any age has no other.
 #[derive(Default)]
 pub(super) struct KnownNames(HashSet<String>);
 
 impl KnownNames {
-    pub(super) fn new(sites: &SiteDirectory) -> Self {
-        Self(sites.iter_names().map(normalize_text).collect())
+    pub(super) fn new(names: &[String]) -> Self {
+        Self(names.iter().map(|name| normalize_text(name)).collect())
     }
 
     /// Returns whether `row` has an unknown name, or text after the value of a label in `record`.

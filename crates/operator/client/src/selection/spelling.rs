@@ -6,8 +6,9 @@ use qlease_core::RobotId;
 use qlease_registry::{RobotFilter, RobotRecord};
 
 use super::lookup::{Lookup, UnknownIds};
+use crate::fleet::FleetReader;
 use crate::options::REVOCATION_READ_TIMEOUT;
-use crate::{Client, ClientError, UnappliedId};
+use crate::{CellFailure, Client, ClientError, UnappliedId};
 
 /// Most robots that one read of a search returns: two of the largest sites.
 const SEARCH_ROBOT_COUNT_MAX: usize = 20_000;
@@ -23,7 +24,7 @@ type Candidates = BTreeMap<String, BTreeMap<RobotId, RobotRecord>>;
 /// What the registry says about the words of a list.
 pub(super) struct Matches {
     pub(super) lookup: Lookup,
-    /// Whether a quorum answered. Otherwise no word matches a robot.
+    /// Whether a quorum of every cell answered. Otherwise a word that matches no robot may be one.
     pub(super) is_verified: bool,
     pub(super) is_search_complete: bool,
     records: BTreeMap<RobotId, RobotRecord>,
@@ -91,28 +92,31 @@ impl Client {
             unknown_ids: UnknownIds::Block,
             accepts_blocked_ids: false,
         });
-        self.match_spellings(ids.clone(), Search::UnknownWords, &mut matches)
-            .await?;
+        let reader = FleetReader::new(self.clone().into());
+        (reader.match_spellings(ids.clone(), Search::UnknownWords, &mut matches)).await;
+        reader.require_complete(Ok(()))?;
         let exact_ids =
             (ids.iter()).filter(|id| matches.find_robot(id).is_none_or(|(found, _)| found == *id));
         Ok(Vec::from_iter(
             exact_ids.map(|id| (id.clone(), matches.get_record(id))),
         ))
     }
+}
 
+impl FleetReader {
     /// Adds the records of `words` to `matches`.
     pub(super) async fn read_exact_ids(
         &self,
         words: impl IntoIterator<Item = RobotId>,
         matches: &mut Matches,
-    ) -> Result<(), ClientError> {
+    ) {
         let mut words = BTreeSet::from_iter(words);
         words.retain(|word| !matches.records.contains_key(word));
         if !words.is_empty() {
-            let robots = self.get_robots_with_ids(Vec::from_iter(words)).await?;
+            let robots = self.read_robots(Vec::from_iter(words)).await;
             matches.records.extend(robots);
         }
-        Ok(())
+        matches.is_verified = self.is_complete();
     }
 
     /// Does [`Self::read_exact_ids`], and adds the robots that may resemble the unknown `words`.
@@ -121,37 +125,39 @@ impl Client {
         words: BTreeSet<RobotId>,
         search: Search,
         matches: &mut Matches,
-    ) -> Result<(), ClientError> {
-        self.read_exact_ids(words.iter().cloned(), matches).await?;
+    ) {
+        self.read_exact_ids(words.iter().cloned(), matches).await;
         let (known_words, unknown_words): (Vec<_>, Vec<_>) =
             (words.iter()).partition(|word| matches.find_robot(word).is_some());
         if unknown_words.is_empty() && search == Search::UnknownWords {
-            return Ok(());
+            return;
         }
-        let keys = unknown_words.iter().map(|word| normalize_id(word.as_str()));
+        let keys =
+            BTreeSet::from_iter(unknown_words.iter().map(|word| normalize_id(word.as_str())));
         let lookup = matches.lookup;
         let must_finish =
             search == Search::Complete || known_words.is_empty() || lookup.accepts_unknown_ids();
-        let search = self.search_candidates(keys.collect(), lookup, &mut matches.candidates);
-        // The search of a large fleet must not hold back the robots that are identified.
-        matches.is_search_complete = if must_finish {
-            search.await.map(|()| true)?
+        let candidates = &mut matches.candidates;
+        if must_finish {
+            while let Err(failures) = self.search_candidates(&keys, lookup, candidates).await {
+                (failures.into_iter()).for_each(|failure| self.add_failure(failure));
+            }
+            (matches.is_search_complete, matches.is_verified) = (true, self.is_complete());
         } else {
-            matches!(
-                tokio::time::timeout(REVOCATION_READ_TIMEOUT, search).await,
-                Ok(Ok(()))
-            )
-        };
-        Ok(())
+            // The search of a large fleet must not hold back the robots that are identified.
+            let search = self.search_candidates(&keys, lookup, candidates);
+            let result = tokio::time::timeout(REVOCATION_READ_TIMEOUT, search).await;
+            matches.is_search_complete = matches!(result, Ok(Ok(())));
+        }
     }
 
     /// Adds the robots that may resemble one of `keys` to `candidates`, as it reads them.
     async fn search_candidates(
         &self,
-        keys: BTreeSet<String>,
+        keys: &BTreeSet<String>,
         lookup: Lookup,
         candidates: &mut Candidates,
-    ) -> Result<(), ClientError> {
+    ) -> Result<(), Vec<CellFailure>> {
         // An unknown ID that is accepted gets no suggestions, so only its other spellings matter.
         let needs_suggestions = !lookup.accepts_unknown_ids();
         if needs_suggestions
@@ -199,15 +205,15 @@ impl Client {
         cursor: Option<RobotId>,
         lookup: Lookup,
         candidates: &mut Candidates,
-    ) -> Result<Option<RobotId>, ClientError> {
+    ) -> Result<Option<RobotId>, Vec<CellFailure>> {
         let filter = RobotFilter {
             id_substring: substring.into(),
             ..RobotFilter::default()
         };
-        let page = self
-            .get_robot_page(&filter, cursor, SEARCH_ROBOT_COUNT_MAX)
+        let (robots, next_cursor) = self
+            .read_robot_page(&filter, cursor, SEARCH_ROBOT_COUNT_MAX)
             .await?;
-        for (robot_id, record) in page.robots {
+        for (robot_id, record) in robots {
             if lookup.is_known(&record) {
                 candidates
                     .entry(normalize_id(robot_id.as_str()))
@@ -215,7 +221,7 @@ impl Client {
                     .insert(robot_id, record);
             }
         }
-        Ok(page.next_cursor)
+        Ok(next_cursor)
     }
 }
 

@@ -18,7 +18,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::Lane;
 use super::channel::{ChannelEvent, EventQueue};
 
 /// Capacity of the link's queue in bytes. Further frames wait in [`ConnectionState::outbox`].
@@ -63,7 +62,7 @@ struct Registration {
 impl ReplicaConnection {
     pub(super) fn spawn(
         replica_id: ReplicaId,
-        lane: Lane,
+        connects_on_demand: bool,
         address: String,
         identity: Identity,
         tasks: &mut JoinSet<()>,
@@ -88,7 +87,7 @@ impl ReplicaConnection {
             frame_queued: Notify::new(),
             request_registered: Notify::new(),
         });
-        tasks.spawn(Arc::clone(&connection).run_link(endpoint, lane));
+        tasks.spawn(Arc::clone(&connection).run_link(endpoint, connects_on_demand));
         tasks.spawn(Arc::clone(&connection).drain_outbox());
         connection
     }
@@ -171,8 +170,8 @@ impl ReplicaConnection {
         Some(sender.clone())
     }
 
-    async fn run_link(self: Arc<Self>, endpoint: Endpoint, lane: Lane) {
-        if matches!(lane, Lane::Status) {
+    async fn run_link(self: Arc<Self>, endpoint: Endpoint, connects_on_demand: bool) {
+        if connects_on_demand {
             self.request_registered.notified().await;
         }
         loop {
@@ -270,7 +269,7 @@ mod tests {
             .unwrap();
         let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
         let connection =
-            ReplicaConnection::spawn(ReplicaId(0), Lane::General, address, identity, &mut tasks);
+            ReplicaConnection::spawn(ReplicaId(0), false, address, identity, &mut tasks);
         let _first = listener.accept().await;
         let successor_key = qlease_fixtures::create_key(2).get_public_key().clone();
         connection.register_request(1, Some(successor_key), Arc::default());
@@ -288,7 +287,7 @@ mod tests {
             .unwrap();
         let (address, mut tasks) = (listener.get_local_address().to_string(), JoinSet::new());
         let connection =
-            ReplicaConnection::spawn(ReplicaId(0), Lane::General, address, identity, &mut tasks);
+            ReplicaConnection::spawn(ReplicaId(0), false, address, identity, &mut tasks);
         let (mut reader, _writer) = listener.accept().await.split(BULK_FRAME_SIZE_MIN);
         while connection.get_peer_key().is_err() {
             tokio::task::yield_now().await;

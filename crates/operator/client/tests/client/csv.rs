@@ -94,6 +94,7 @@ fn an_unreadable_file_is_reported_with_its_cause() {
 #[test]
 fn an_exported_id_that_resembles_a_formula_is_escaped_and_imports_unchanged() {
     let robot = RobotView {
+        cell: None,
         id: "-A1".parse().unwrap(),
         status: RobotStatus::Revoked,
         version: 2,
@@ -121,6 +122,7 @@ fn an_exported_id_that_resembles_a_formula_is_escaped_and_imports_unchanged() {
 #[test]
 fn an_exported_reason_is_not_a_formula() {
     let decision = DecisionSummary {
+        cell: None,
         sequence: 1,
         digest: hash_key("a"),
         epoch: Default::default(),
@@ -172,6 +174,7 @@ fn an_export_with_any_label_imports_and_selects_its_own_robots() {
             continue;
         };
         let robots = ["amr-1", "amr-2"].map(|id| RobotView {
+            cell: None,
             id: id.parse().unwrap(),
             status: RobotStatus::Active,
             version: 1,

@@ -93,7 +93,8 @@ pub(crate) fn list_offered_ids(selector: &Selector) -> Option<String> {
 /// Returns the IDs that a revocation signs if only f + 1 replicas answer.
 async fn list_ids_without_quorum(cluster: &MockCluster, selector: &Selector) -> Option<String> {
     let mut plan = ChangePlan::default();
-    let ids = cluster.client.list_ids_without_quorum(selector, &mut plan);
+    let fleet = qlease_client::Fleet::from(cluster.client.clone());
+    let ids = fleet.list_ids_without_quorum(selector, &mut plan);
     join_ids(ids.await)
 }
 

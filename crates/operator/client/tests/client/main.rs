@@ -1,6 +1,7 @@
 //! Tests of the client against scripted replicas on loopback, and of its file formats.
 
 mod archive;
+mod cells;
 mod csv;
 mod id_lists;
 mod import;

@@ -79,6 +79,9 @@ impl Registry {
             Query::UsedRobotKeys(after) => Some(QueryResult::UsedRobotKeys(
                 self.list_used_robot_keys(*after),
             )),
+            Query::RobotKeyUses(keys) => Some(QueryResult::RobotKeyUses(Vec::from_iter(
+                keys.iter().map(|key| self.used_robot_keys.contains(key)),
+            ))),
             Query::SiteSettings(site_id) => {
                 let settings = self
                     .get_site(*site_id)

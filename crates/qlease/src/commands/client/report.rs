@@ -130,6 +130,12 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
         ChangeState::OtherCluster => Err(CommandError::Rejected(
             "a removal was not sent, because it was signed for another cluster".into(),
         )),
+        ChangeState::Incomplete if report.missing_cells.iter().all(|cell| cell.is_refused) => Err(CommandError::Rejected(
+            "a cell refuses this key; choose the others with --cell".into(),
+        )),
+        ChangeState::Incomplete => Err(CommandError::NoQuorum(
+            "the change was not sent to every cell".into(),
+        )),
         ChangeState::Unverifiable => Err(CommandError::Rejected(
             "the change may have been undone; another operator must check its robots".into(),
         )),
