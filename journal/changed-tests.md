@@ -17,5 +17,5 @@ existing scenarios and the limits of the field tests are unchanged. These checks
 | The promise check's malformed ID | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
 | Unwritable state at a key rotation | Leases continue | Leases end | A trust bundle is stored before its use. |
 
-Also lost: the unit tests of the key poll's rate limit and timeouts, and the `--control` runs of the converted scripts.
+The unit tests of the key poll's rate limit and timeouts were lost, and are restored in `runtime/key_polls.rs`. Also lost: the `--control` runs of the converted scripts.
 The fixed crowded zone runs on three seeds.

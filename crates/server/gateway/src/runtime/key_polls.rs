@@ -21,9 +21,31 @@ const REQUEST_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// The interval between requests without a reader. A reader may first come during an outage.
 const POLL_INTERVAL: Duration = Duration::from_secs(20);
 
+/// The replicas, as a poll sees them.
+pub(super) trait KeySource: Send + Sync + 'static {
+    fn get_bundle(&self) -> Arc<TrustBundle>;
+
+    /// Returns `None` if the connection fails.
+    fn send_request(
+        &self,
+        replica: ReplicaId,
+        request: Request,
+    ) -> impl Future<Output = Option<Response>> + Send;
+}
+
+impl KeySource for ReplicaClient {
+    fn get_bundle(&self) -> Arc<TrustBundle> {
+        self.shared.catalog.read().epochs.get_current_bundle()
+    }
+
+    async fn send_request(&self, replica: ReplicaId, request: Request) -> Option<Response> {
+        ReplicaClient::send_request(self, replica, request).await
+    }
+}
+
 /// The poll of one kind of reader's keys.
-pub(super) struct KeyPoll {
-    client: ReplicaClient,
+pub(super) struct KeyPoll<S = ReplicaClient> {
+    client: S,
     request: Request,
     /// Changes whenever a request ends.
     keys: watch::Sender<ReaderKeys>,
@@ -37,16 +59,6 @@ struct LastRequest {
 }
 
 impl KeyPoll {
-    /// `request` is `GetOperatorKeys` or `GetSiteGatewayKeys`.
-    pub(super) fn new(client: ReplicaClient, request: Request) -> Arc<Self> {
-        Arc::new(Self {
-            client,
-            request,
-            keys: watch::Sender::default(),
-            last_requests: Mutex::default(),
-        })
-    }
-
     /// Polls from the site's first certificate on, until the future is dropped.
     pub(super) async fn poll_periodically(self: Arc<Self>) -> io::Result<()> {
         while self.client.shared.check_readiness().is_err() {
@@ -63,6 +75,18 @@ impl KeyPoll {
             };
             sleep(delay.saturating_sub(REQUEST_INTERVAL_MIN)).await;
         }
+    }
+}
+
+impl<S: KeySource> KeyPoll<S> {
+    /// `request` is `GetOperatorKeys` or `GetSiteGatewayKeys`.
+    pub(super) fn new(client: S, request: Request) -> Arc<Self> {
+        Arc::new(Self {
+            client,
+            request,
+            keys: watch::Sender::default(),
+            last_requests: Mutex::default(),
+        })
     }
 
     /// Returns the access of `key`. Unless it is confirmed, this asks the replicas, and waits for the
@@ -99,7 +123,7 @@ impl KeyPoll {
 
     /// Returns the access of `key` by the answers so far.
     pub(super) fn get_access(&self, key: &Digest) -> Access {
-        let bundle = self.get_bundle();
+        let bundle = self.client.get_bundle();
         self.keys
             .borrow()
             .get_access(read_monotonic_time(), &bundle, key)
@@ -111,7 +135,7 @@ impl KeyPoll {
 
     /// Returns the start of the newest pending request.
     fn start_due_requests(self: &Arc<Self>) -> Option<Instant> {
-        let (now, bundle) = (Instant::now(), self.get_bundle());
+        let (now, bundle) = (Instant::now(), self.client.get_bundle());
         let mut last_requests = self.last_requests.lock();
         for (replica, last) in bundle.iter_replica_ids().zip(last_requests.iter_mut()) {
             if last.is_none_or(|last| {
@@ -133,12 +157,12 @@ impl KeyPoll {
     }
 
     async fn request_list(self: Arc<Self>, replica: ReplicaId) {
-        let (requested_at, epoch) = (read_monotonic_time(), self.get_bundle().epoch);
+        let (requested_at, epoch) = (read_monotonic_time(), self.client.get_bundle().epoch);
         let response = self
             .client
             .send_request(replica, self.request.clone())
             .await;
-        let bundle = self.get_bundle();
+        let bundle = self.client.get_bundle();
         self.keys.send_modify(|keys| {
             if let Some(
                 Response::OperatorKeys(fingerprints) | Response::SiteGatewayKeys(fingerprints),
@@ -161,13 +185,120 @@ impl KeyPoll {
             }
         });
     }
+}
 
-    fn get_bundle(&self) -> Arc<TrustBundle> {
-        self.client
-            .shared
-            .catalog
-            .read()
-            .epochs
-            .get_current_bundle()
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use qlease_fixtures::TestCluster;
+
+    use super::*;
+
+    const LISTED_KEY: Digest = Digest([1; 32]);
+    const UNLISTED_KEY: Digest = Digest([2; 32]);
+    const TIMEOUT: Duration = Duration::from_millis(2500);
+
+    struct ScriptedReplicas {
+        bundle: Arc<TrustBundle>,
+        /// When each of the first replicas answers. The others never do.
+        delays_ms: Vec<u64>,
+        request_count: AtomicUsize,
+    }
+
+    impl KeySource for ScriptedReplicas {
+        fn get_bundle(&self) -> Arc<TrustBundle> {
+            self.bundle.clone()
+        }
+
+        async fn send_request(&self, replica: ReplicaId, _: Request) -> Option<Response> {
+            self.request_count.fetch_add(1, Ordering::Relaxed);
+            match self.delays_ms.get(usize::from(replica.0)) {
+                Some(&delay_ms) => sleep(Duration::from_millis(delay_ms)).await,
+                None => std::future::pending().await,
+            }
+            Some(Response::OperatorKeys([LISTED_KEY].into()))
+        }
+    }
+
+    fn create_poll(delays_ms: &[u64]) -> Arc<KeyPoll<ScriptedReplicas>> {
+        let replicas = ScriptedReplicas {
+            bundle: Arc::new(TestCluster::new(1).bundle),
+            delays_ms: delays_ms.to_vec(),
+            request_count: AtomicUsize::new(0),
+        };
+        KeyPoll::new(replicas, Request::GetOperatorKeys)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unlisted_key_causes_one_request_a_second_and_a_confirmed_key_none() {
+        // A replica that has not answered is not asked again.
+        for (key, delays_ms, expected_count) in [
+            (UNLISTED_KEY, &[10; 7][..], 7 * 5),
+            (UNLISTED_KEY, &[10; 5], 5 * 5 + 2),
+            (LISTED_KEY, &[10; 7], 7),
+        ] {
+            let poll = create_poll(delays_ms);
+            let duration_ms = if key == LISTED_KEY { 1900 } else { 4900 };
+            for _ in 0..duration_ms / 20 {
+                let poll = poll.clone();
+                tokio::spawn(
+                    async move { poll.fetch_access(&key, Duration::from_millis(50)).await },
+                );
+                sleep(Duration::from_millis(20)).await;
+            }
+            let request_count = poll.client.request_count.load(Ordering::Relaxed);
+            assert_eq!(request_count, expected_count, "{delays_ms:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetch_ends_with_the_fifth_confirmation_the_last_answer_or_its_timeout() {
+        for (key, delays_ms, expected_access, expected_ms) in [
+            (LISTED_KEY, &[50, 60, 70, 80, 90][..], Access::Confirmed, 90),
+            (LISTED_KEY, &[50, 60, 70, 80], Access::Refused, 2500),
+            (LISTED_KEY, &[], Access::Refused, 2500),
+            (
+                UNLISTED_KEY,
+                &[50, 60, 70, 80, 90, 100, 110],
+                Access::Refused,
+                110,
+            ),
+            (UNLISTED_KEY, &[50, 60, 70, 80, 90], Access::Refused, 2500),
+        ] {
+            let (poll, start_time) = (create_poll(delays_ms), Instant::now());
+            let access = poll.fetch_access(&key, TIMEOUT).await;
+            assert_eq!(
+                (access, start_time.elapsed().as_millis()),
+                (expected_access, expected_ms),
+                "{delays_ms:?}"
+            );
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_that_have_timed_out_delay_no_later_reader() {
+        let poll = create_poll(&[]);
+        poll.fetch_access(&LISTED_KEY, TIMEOUT).await;
+        let start_time = Instant::now();
+        poll.fetch_access(&LISTED_KEY, TIMEOUT).await;
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn confirmation_asks_again_only_if_its_timeout_allows() {
+        for (timeout_ms, expected_count, expected_ms) in [(1000, 7, 10), (2500, 14, 1020)] {
+            let (poll, start_time) = (create_poll(&[10; 7]), Instant::now());
+            let timeout = Duration::from_millis(timeout_ms);
+            assert_eq!(
+                poll.confirm_key(&UNLISTED_KEY, timeout).await,
+                Access::Refused
+            );
+            let request_count = poll.client.request_count.load(Ordering::Relaxed);
+            assert_eq!(
+                (request_count, start_time.elapsed().as_millis()),
+                (expected_count, expected_ms)
+            );
+        }
     }
 }
