@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (16)
+## Open (13)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -12,9 +12,6 @@ mechanism or the release that had it is gone.
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
-- [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
-- [An import of thousands of robots ends the leases of their site's running robots](large-import-ends-site-leases.md)
-- [After a long outage of a thin uplink, gateways still download several snapshots at once](long-outage-multiplies-snapshots.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
@@ -23,15 +20,14 @@ mechanism or the release that had it is gone.
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 
-## Partly fixed (5)
+## Partly fixed (4)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
-- [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 
-## Fixed (379)
+## Fixed (383)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -153,6 +149,7 @@ mechanism or the release that had it is gone.
 - [A failed `init replica` could not be repeated](failed-init-replica-cannot-be-repeated.md)
 - [A failed reload was never repeated](failed-reload-never-retried.md)
 - [After a start without a quorum, deploy.yml refuses to continue with an unchanged file](failed-start-blocks-playbook.md)
+- [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [A fast clock makes `decision resend` reverse later trust without asking](fast-clock-hides-later-trust.md)
 - [The first row of a table without a header was dropped](first-pasted-row-dropped.md)
 - [Forged datagrams get a correct feed suspended (K4)](forged-datagrams-suspend-feeds.md)
@@ -197,6 +194,7 @@ mechanism or the release that had it is gone.
 - [Long label text occupied a thread of the console](label-parsing-hangs-console.md)
 - [A larger declared error gave full speed outside all zones](large-error-enters-zone.md)
 - [`init cluster --backup` writes a genesis file that `init replica` refuses](large-genesis-blocks-recovery.md)
+- [An import of thousands of robots ends the leases of their site's running robots](large-import-ends-site-leases.md)
 - [A large read keeps a console from learning a key rotation](large-read-defers-epoch-requests.md)
 - [A large revocation over a slow link has an unknown outcome](large-revocation-times-out-on-slow-link.md)
 - [The largest site did not fit a feed message](largest-site-exceeds-feed-message.md)
@@ -216,6 +214,7 @@ mechanism or the release that had it is gone.
 - [A reader of the log can miss a revocation for good](log-follower-reads-older-record.md)
 - [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [A revoked robot that shows a running robot's ID is trusted](lone-impostor-is-trusted.md)
+- [After a long outage of a thin uplink, gateways still download several snapshots at once](long-outage-multiplies-snapshots.md)
 - [A long round trip counts as an overload, and slows robots](long-round-trip-counts-as-overload.md)
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
@@ -384,6 +383,7 @@ mechanism or the release that had it is gone.
 - [Without a quorum, a list of IDs without digits also revokes the robots of its notes](unverified-list-revokes-excluded-robot.md)
 - [Without a quorum, a list of IDs with and without digits revokes the wrong robots](unverified-mixed-list-revokes-wrong-robots.md)
 - [An upgrade restarted agents that no gateway could serve](upgrade-with-gateway-down-slows-site.md)
+- [After an outage of a thin uplink, gateways download several snapshots at once](uplink-outage-multiplies-snapshots.md)
 - [Blocking a released ID ends the pause of its retired vehicle](vda5050-block-ends-pause.md)
 - [Another site's import delays a VDA 5050 pause by 8 s](vda5050-import-delays-pause.md)
 - [The VDA 5050 bridge keeps pausing a vehicle for minutes after it is enrolled again](vda5050-keeps-pausing-successor.md)

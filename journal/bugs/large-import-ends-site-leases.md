@@ -1,6 +1,6 @@
 # An import of thousands of robots ends the leases of their site's running robots
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** a site's uplink needs "2 Mbit/s in an incident, whatever its number of robots" (`docs/deployment.md`).
 - **Symptom:** with one gateway behind 2 Mbit/s and no fault, a running robot has no lease for 2 s after an import of 2,000 robots into
@@ -13,7 +13,8 @@
 - **Rejected:** one source for the update, which could trickle it. Three sources need 7 s for 10,000 robots, by their bytes.
 - **Measured, not built:** pacing in the client. Separate imports of 300 or 500 robots, at 300 robots a second, enrolled 10,000 in 33 s without ending a lease.
   But a client does not know a site's uplink, so 100,000 robots would take 330 s in every running site, against a target of 30 s.
-- **Test:** `testing/system/test_slow_links.py`, expected to fail.
+- **Fix:** The gateway [downloads one copy in chunks](../grant-downloads.md), and serves the running robots after the first.
+- **Test:** `test_large_import_slows_no_robot` in `testing/system/test_slow_links.py`.
 
 | Imported robots | Without a lease before | With shards |
 |--:|--:|--:|

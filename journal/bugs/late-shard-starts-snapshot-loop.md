@@ -10,5 +10,5 @@
   instead of one, while attestations used UDP. A snapshot then delays its feed's next shard, which causes the next request.
   This follows from the code and the byte counts, and was not traced.
 - **Fix:** 9a0878d1 undoes the shards, which reopens [an older bug](large-import-ends-site-leases.md).
-- **Test:** `stalled_connection_beside_two_stopped_replicas_causes_no_snapshot` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
+- **Test:** `stalled_connection_beside_two_stopped_replicas_repeats_no_download` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
   With 9218a0a4 and its filter for shards, five imports cause six snapshot requests.

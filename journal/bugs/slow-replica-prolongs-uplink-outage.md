@@ -8,5 +8,5 @@
   Before that commit, they took at most 1.4 s in ten outages.
 - **Cause:** after an outage, the gateway kept to one advancing snapshot for 15 s, however slow its source was.
 - **Fix:** e696c3d7 undoes that, which reopens [an older bug](uplink-outage-multiplies-snapshots.md). A starting gateway still keeps to one source.
-- **Test:** `two_slow_snapshot_sources_do_not_prolong_the_outage_of_a_fast_uplink` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
+- **Test:** `two_slow_sources_do_not_prolong_the_outage_of_a_fast_uplink` in `testing/dst/tests/simulation/replica/feed_recovery.rs`, in virtual time.
   It fails with the undone change.

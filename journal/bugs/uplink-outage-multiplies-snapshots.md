@@ -1,6 +1,6 @@
 # After an outage of a thin uplink, gateways download several snapshots at once
 
-- **Status:** partly fixed, except after [long outages](long-outage-multiplies-snapshots.md)
+- **Status:** fixed; [long outages](long-outage-multiplies-snapshots.md) were fixed later
 - **Found by:** a model that wrote none of the code.
 - **Promise:** "A site's uplink needs 0.5 Mbit/s inbound at 20 decisions a minute" (`docs/deployment.md`).
 - **Symptom:** two gateways share 0.5 Mbit/s, which fails for 9 s. If one decision changes the site meanwhile, robots lack leases for 34 to 37 s

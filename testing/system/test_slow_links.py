@@ -2,12 +2,21 @@
 
 import time
 from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from .harness import Console, Sandbox, assert_holds, expect_known_bug, update_config, wait_until
+from .harness import (
+    Console,
+    Sandbox,
+    assert_holds,
+    measure_limits,
+    update_config,
+    wait_for_full_speed,
+    wait_until,
+)
 from .harness.router import RoutedCluster
 
 ROTATION_COUNT = 8
@@ -157,10 +166,25 @@ def test_feeds_carry_import_after_route_loss(cluster: RoutedCluster) -> None:
     wait_until(lambda: has_valid_lease(cluster), "a lease after the import", 45, 1)
 
 
-def test_large_import_ends_no_lease(cluster: RoutedCluster) -> None:
-    cluster.create_gateways(1)[0].start_process()
-    (agent,) = cluster.start_agents("observer")
-    cluster.limit_link(2000)
-    cluster.import_robots(list_robot_ids(10_000))
-    with expect_known_bug("large-import-ends-site-leases"):
-        assert_holds(agent.has_lease, "the robot has a lease", 20)
+@pytest.mark.cores(2)
+@pytest.mark.parametrize("queue_ms", [50, 250])
+def test_large_import_slows_no_robot(cluster: RoutedCluster, queue_ms: int) -> None:
+    gateways = cluster.create_gateways(2)
+    for gateway in gateways:
+        gateway.start_process()
+    agents = cluster.start_agents(*(f"observer-{index}" for index in range(4)))
+    wait_for_full_speed(agents, 3)
+    cluster.limit_latency(2, queue_ms)
+    start_size = cluster.read_received_size()
+    with ThreadPoolExecutor() as executor:
+        measurement = executor.submit(measure_limits, agents, 20)
+        cluster.import_robots(list_robot_ids(10_000))
+        # This grant is among the last that the gateways download.
+        cluster.submit_change("robot revoke amr-09990")
+        limited_s, description = measurement.result()
+    assert limited_s == 0, description
+    wait_until(
+        lambda: all(gateway.read_metric("qlease_gateway_grants") == 10_003 for gateway in gateways),
+        "all grants",
+    )
+    print(f"received {cluster.read_received_size() - start_size} bytes")

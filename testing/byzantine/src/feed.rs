@@ -86,11 +86,16 @@ impl Feed {
     /// Follows the core's `message`, and returns what the checker must learn of it.
     pub fn observe_message(&mut self, now: WallTime, message: &FeedMessage) -> Option<FeedReport> {
         match message {
-            FeedMessage::Update(update) => create_update_report(std::slice::from_ref(update)),
-            FeedMessage::Updates(updates) => create_update_report(updates),
-            FeedMessage::Snapshot(snapshot) => Some(FeedReport::SiteVersions {
-                headers: snapshot.headers.clone(),
-                grants: snapshot.grants.clone(),
+            FeedMessage::Update(SiteUpdate { header, changes }) => {
+                let changes = BTreeMap::from_iter(changes.iter().cloned());
+                Some(FeedReport::SiteVersions {
+                    headers: vec![header.clone()],
+                    grants: changes.into_values().flatten().collect(),
+                })
+            }
+            FeedMessage::Delta(delta) => Some(FeedReport::SiteVersions {
+                headers: delta.headers.clone(),
+                grants: delta.grants.clone(),
             }),
             FeedMessage::Attestation {
                 header_hash,
@@ -140,7 +145,10 @@ impl Feed {
                 self.epoch = *epoch;
                 None
             }
-            FeedMessage::Time { .. } | FeedMessage::UnknownSite | FeedMessage::Refused(_) => None,
+            FeedMessage::Time { .. }
+            | FeedMessage::NoDelta { .. }
+            | FeedMessage::UnknownSite
+            | FeedMessage::Refused(_) => None,
         }
     }
 
@@ -197,11 +205,12 @@ impl Feed {
             FeedMessage::Update(update) if behaviours.begin_action(Behaviour::FalseHeight) => {
                 update.header.version.0 = u64::MAX - update.header.version.0 % 2;
             }
-            FeedMessage::Snapshot(snapshot) if behaviours.begin_action(Behaviour::FalseHistory) => {
-                snapshot.grants.pop();
+            FeedMessage::Delta(delta) if behaviours.begin_action(Behaviour::FalseHistory) => {
+                delta.grants.pop();
+                delta.deletions = RemovalSet::default();
             }
-            FeedMessage::Updates(updates) if behaviours.begin_action(Behaviour::FalseHistory) => {
-                updates.iter_mut().for_each(|update| update.changes.clear());
+            FeedMessage::Delta(_) if behaviours.begin_action(Behaviour::SignStaleState) => {
+                return None;
             }
             _ => {}
         }
@@ -268,14 +277,6 @@ impl Feed {
             }
         })
     }
-}
-
-fn create_update_report(updates: &[SiteUpdate]) -> Option<FeedReport> {
-    let changes = BTreeMap::from_iter(updates.iter().flat_map(|update| update.changes.clone()));
-    (!updates.is_empty()).then(|| FeedReport::SiteVersions {
-        headers: updates.iter().map(|update| update.header.clone()).collect(),
-        grants: changes.into_values().flatten().collect(),
-    })
 }
 
 fn corrupt_message(message: &mut FeedMessage, behaviours: &Behaviours<'_>) {

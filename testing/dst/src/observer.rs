@@ -39,16 +39,9 @@ impl Observer {
     ) {
         match message {
             FeedMessage::Update(update) => self.record_update(update),
-            FeedMessage::Updates(updates) => updates
-                .into_iter()
-                .for_each(|update| self.record_update(update)),
-            FeedMessage::Snapshot(snapshot) => {
-                self.headers.extend(
-                    snapshot
-                        .headers
-                        .into_iter()
-                        .map(|header| (header.compute_hash(), header)),
-                );
+            FeedMessage::Delta(delta) => {
+                let headers = delta.headers.into_iter();
+                (self.headers).extend(headers.map(|header| (header.compute_hash(), header)));
             }
             FeedMessage::Attestation {
                 header_hash,

@@ -1,19 +1,21 @@
 //! Messages between a gateway and a replica.
 //!
 //! One connection serves one site and carries one [`codec`](crate::codec) message per frame, in
-//! order. After [`FeedRequest::Subscribe`], the replica sends an update and then an attestation for
-//! every version of the site, and fresh attestations or chain extensions in between. The gateway
-//! trusts updates and snapshots only once they hash to a header that a quorum attests.
+//! order. After [`FeedRequest::Subscribe`], the replica sends an attestation for every version of the
+//! site, after its update if that is small, and fresh attestations or chain extensions in between. The
+//! gateway trusts updates and deltas only once they hash to a header that a quorum attests.
 
 pub mod datagram;
+pub mod delta;
 
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize, io};
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::datagram::{ChainTag, DatagramRoute};
-use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
+use self::delta::{DeltaRequest, SiteDelta};
+use crate::codec::read_bounded_vec;
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
     Attestation, ChainExtension, Digest, Epoch, EpochChange, Grant, GrantIndex, SignedTime,
@@ -23,16 +25,14 @@ use crate::{
 /// The largest encoded [`FeedRequest`] in bytes.
 pub const FEED_REQUEST_SIZE_MAX: usize = 64;
 
-/// The largest encoded [`FeedMessage`] in bytes. The snapshot of a full site fits.
-pub const FEED_MESSAGE_SIZE_MAX: usize = 256 << 20;
+/// The largest encoded [`FeedMessage`] in bytes. Every [`SiteDelta`] fits.
+pub const FEED_MESSAGE_SIZE_MAX: usize = 8 << 20;
 
-/// The most headers in a [`SiteSnapshot`] or in [`FeedMessage::Updates`].
-pub const SNAPSHOT_HEADER_COUNT_MAX: usize = 512;
+/// The largest [`FeedMessage::Update`] that a replica sends, in bytes: about 65 grants or 450 deletions.
+/// Seven copies for two gateways take 230 ms of 2 Mbit/s. A gateway requests larger ones as deltas.
+pub const UPDATE_SIZE_MAX: usize = 4 << 10;
 
-/// The most removals in all headers of a [`SiteSnapshot`]. Any one header fits.
-pub const SNAPSHOT_REMOVAL_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
-
-/// The most changes in a [`SiteUpdate`], and grants in a [`SiteSnapshot`]: one for each grant index.
+/// The most changes in a [`SiteUpdate`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
 /// How many epoch changes a subscription gets beyond its epoch: half of a replica's send queue.
@@ -60,8 +60,8 @@ pub enum FeedRequest {
         /// The newest epoch that the gateway knows, or [`NO_EPOCH_CHANGES`].
         epoch: Epoch,
     },
-    /// Requests one [`FeedMessage::Snapshot`] of the subscribed site.
-    GetSnapshot,
+    /// Requests one [`FeedMessage::Delta`] or [`FeedMessage::NoDelta`] of the subscribed site.
+    GetDelta(DeltaRequest),
     /// Requests one [`FeedMessage::Time`] (R7).
     GetTime {
         /// The Merkle root of a batch of robot nonces.
@@ -71,11 +71,6 @@ pub enum FeedRequest {
     SetDatagramRoute(Option<DatagramRoute>),
     /// Replaces the connection's filter, and may precede the subscription.
     SetFilter(FeedFilter),
-    /// Requests one [`FeedMessage::Updates`], or a snapshot if the replica no longer has them.
-    GetUpdates {
-        /// The gateway's version.
-        after_version: SiteVersion,
-    },
 }
 
 /// The messages that a replica omits from one gateway's feed. The default omits none.
@@ -94,8 +89,8 @@ pub struct FeedFilter {
 pub enum FeedMessage {
     /// The next version of the site.
     Update(SiteUpdate),
-    /// The whole site. Later updates continue from it without a gap, and may repeat versions.
-    Snapshot(SiteSnapshot),
+    /// The answer to [`FeedRequest::GetDelta`].
+    Delta(SiteDelta),
     /// An attestation in the replica's current epoch (R1).
     Attestation {
         /// The hash of the attested header.
@@ -122,8 +117,11 @@ pub enum FeedMessage {
     OverlapExtension(ChainTag, ChainExtension),
     /// The epoch of the replica's later attestations.
     CurrentEpoch(Epoch),
-    /// The answer to [`FeedRequest::GetUpdates`], oldest first. Later updates continue as after a snapshot.
-    Updates(#[borsh(deserialize_with = "read_updates")] Vec<SiteUpdate>),
+    /// The answer to [`FeedRequest::GetDelta`] if the delta is too large, or the replica is behind.
+    NoDelta {
+        /// The size of the delta's frame in bytes, or 0 if there is none.
+        required_size: u32,
+    },
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.
@@ -148,46 +146,4 @@ pub struct SiteUpdate {
     /// The new content of each changed index, applied in order. `None` deletes the grant.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, CHANGE_COUNT_MAX>")]
     pub changes: Vec<(GrantIndex, Option<Grant>)>,
-}
-
-/// One whole version of a site.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SiteSnapshot {
-    /// 1 to [`SNAPSHOT_HEADER_COUNT_MAX`] consecutive headers, oldest first. The last one commits to
-    /// `grants`. The others let robots keep their proofs across a gateway restart (R10).
-    #[borsh(deserialize_with = "read_snapshot_headers")]
-    pub headers: Vec<SiteHeader>,
-    /// Every grant of the site.
-    #[borsh(deserialize_with = "read_bounded_vec::<_, _, CHANGE_COUNT_MAX>")]
-    pub grants: Vec<Grant>,
-}
-
-fn read_snapshot_headers<R: io::Read>(reader: &mut R) -> io::Result<Vec<SiteHeader>> {
-    let (mut headers, mut removal_count) = (Vec::new(), 0);
-    for _ in 0..read_element_count(reader, SNAPSHOT_HEADER_COUNT_MAX)? {
-        let header = SiteHeader::deserialize_reader(reader)?;
-        removal_count += header.removals.len();
-        if removal_count > SNAPSHOT_REMOVAL_COUNT_MAX {
-            return Err(create_data_error(format_args!(
-                "snapshot headers have over {SNAPSHOT_REMOVAL_COUNT_MAX} removals"
-            )));
-        }
-        headers.push(header);
-    }
-    Ok(headers)
-}
-
-fn read_updates<R: io::Read>(reader: &mut R) -> io::Result<Vec<SiteUpdate>> {
-    let (mut updates, mut change_count) = (Vec::new(), 0);
-    for _ in 0..read_element_count(reader, SNAPSHOT_HEADER_COUNT_MAX)? {
-        let update = SiteUpdate::deserialize_reader(reader)?;
-        change_count += update.changes.len();
-        if change_count > CHANGE_COUNT_MAX {
-            return Err(create_data_error(format_args!(
-                "updates have over {CHANGE_COUNT_MAX} changes"
-            )));
-        }
-        updates.push(update);
-    }
-    Ok(updates)
 }

@@ -68,6 +68,11 @@ impl Site {
         self.grant_count as usize
     }
 
+    /// Returns the Merkle tree of the grants.
+    pub fn get_tree(&self) -> &GrantTree {
+        &self.tree
+    }
+
     /// Iterates over the grants in index order.
     pub fn iter_grants(&self) -> impl Iterator<Item = &Grant> {
         self.grants.iter().flatten()

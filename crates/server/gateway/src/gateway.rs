@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use qlease_config::UdpConfig;
 use qlease_core::exposure::{AgeRange, WitnessRecord};
@@ -123,14 +122,6 @@ impl Gateway {
         let result = self.subscriber.handle_datagram(now, replica, datagram);
         self.apply_publications(now);
         result
-    }
-
-    /// Reports that a partial frame from `replica` has just advanced.
-    pub fn handle_feed_progress(&mut self, now: MonotonicTime, replica: ReplicaId) {
-        if self.subscriber.is_awaiting_snapshot(replica) {
-            self.subscriber
-                .record_snapshot_progress(now, replica, Duration::ZERO);
-        }
     }
 
     fn apply_publications(&mut self, now: MonotonicTime) {

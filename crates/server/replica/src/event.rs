@@ -5,9 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use qlease_core::{
-    Digest, Epoch, Height, MonotonicTime, SigningKey, SiteId, SiteVersion, TrustBundle,
-};
+use qlease_core::feed::SiteUpdate;
+use qlease_core::{Epoch, GrantTree, Height, MonotonicTime, SigningKey, SiteId, TrustBundle};
 use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
 use crate::link::{ClientId, LinkId, Transmit};
@@ -35,7 +34,7 @@ pub(crate) enum LedgerEvent {
     GatewayKeys(Arc<GatewayKeys>),
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
     /// while the attester signs those of the block's other sites.
-    SiteChanged(CommittedHeader),
+    SiteChanged(CommittedVersion),
     /// The log is durable up to `height`. R2: every site version up to it has preceded this event.
     Committed { height: Height },
     /// R8: the times from which the attester must leave out a site, or all sites.
@@ -51,12 +50,12 @@ pub(crate) enum LedgerEvent {
 }
 
 #[derive(Debug)]
-pub(crate) struct CommittedHeader {
-    pub(crate) site: SiteId,
-    pub(crate) version: SiteVersion,
-    pub(crate) header_hash: Digest,
-    /// The encoded update for gateways, or `None` for a version that was loaded from storage.
-    pub(crate) update_frame: Option<Bytes>,
+pub(crate) struct CommittedVersion {
+    pub(crate) update: SiteUpdate,
+    /// Whether the version was loaded from storage, so that `update` has all of its grants.
+    pub(crate) is_loaded: bool,
+    /// The resulting tree, if hashing `update` would delay the attester.
+    pub(crate) tree: Option<GrantTree>,
 }
 
 #[derive(Debug, Default)]

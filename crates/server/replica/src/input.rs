@@ -1,8 +1,9 @@
 //! Decodes frames and assigns them to the ledger or the attester.
 
 use qlease_core::codec::{self, DecodeError};
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedFilter, FeedRequest};
-use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, SiteVersion, WallTime};
+use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
 use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatures};
 
 use crate::link::{ClientId, LinkId};
@@ -18,8 +19,6 @@ pub(crate) enum LedgerInput {
     /// Part of an operator's large request has arrived.
     UploadProgress,
     Subscribe(LinkId, SiteId),
-    /// With the gateway's version if the updates after it suffice.
-    GetSiteSnapshot(LinkId, Option<SiteVersion>),
     Unsubscribe(LinkId),
 }
 
@@ -45,7 +44,7 @@ impl LedgerInput {
                     ..
                 },
                 _
-            ) | Self::GetSiteSnapshot(..)
+            )
         )
     }
 }
@@ -68,6 +67,7 @@ pub(crate) enum AttesterInput {
         epoch: Epoch,
     },
     SetFilter(LinkId, FeedFilter),
+    GetDelta(LinkId, DeltaRequest),
     GetTime {
         link: LinkId,
         nonce_root: Digest,
@@ -110,10 +110,7 @@ impl Inputs {
                     ledger: Some(LedgerInput::Subscribe(link, site)),
                     attester: Some(AttesterInput::Subscribe { link, site, epoch }),
                 },
-                FeedRequest::GetSnapshot => LedgerInput::GetSiteSnapshot(link, None).into(),
-                FeedRequest::GetUpdates { after_version } => {
-                    LedgerInput::GetSiteSnapshot(link, Some(after_version)).into()
-                }
+                FeedRequest::GetDelta(request) => AttesterInput::GetDelta(link, request).into(),
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }

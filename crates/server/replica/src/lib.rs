@@ -23,6 +23,7 @@ mod metrics;
 mod options;
 mod replica;
 mod runtime;
+mod site_table;
 pub mod storage;
 
 pub use attester::AttestationSchedule;
@@ -36,3 +37,4 @@ pub use runtime::{
     Environment, Router, StartupReport, SystemEnvironment, check_startup, create_data_directory,
     read_disk_usage, run, run_until, run_with,
 };
+pub use site_table::SiteTable;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context as _, Result};
 use qlease_core::feed::FeedRequest;
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, ReplicaId, SigningKey, TrustBundle};
 use qlease_registry::{Genesis, ReplicaStatus};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
@@ -201,7 +202,7 @@ impl Process for ReplicaProcess {
                     site: to_site_id(site),
                     epoch: Epoch(0),
                 },
-                FeedRequest::GetSnapshot,
+                FeedRequest::GetDelta(DeltaRequest::WHOLE_SITE),
                 FeedRequest::SetDatagramRoute(None),
             ] {
                 self.handle_input(context, Input::Frame(observer, encode_frame(&request)))?;

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
+use qlease_core::feed::delta::{DELTA_HEADER_COUNT_MAX, DeltaSuffix, SiteDelta};
+use qlease_core::feed::{FeedMessage, FeedRequest, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::{
     AttestationStatement, DatagramType, Digest, Grant, GrantIndex, GrantTable, GrantTree,
-    HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
+    HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime, codec,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Gateway, Outbox};
@@ -121,7 +122,10 @@ impl ScriptedSite {
             .get_header()
             .create_successor(tree.get_root(), removals.into_iter().collect());
         self.headers.push(header.clone());
-        self.broadcast_message(now, &FeedMessage::Update(SiteUpdate { header, changes }));
+        let message = FeedMessage::Update(SiteUpdate { header, changes });
+        let is_small = codec::encode(&message).len() <= UPDATE_SIZE_MAX;
+        let sender_count = self.cluster.bundle.replicas.len() * usize::from(is_small);
+        self.publish_message(now, &message, sender_count);
     }
 
     pub(crate) fn restart_gateway(&mut self, now: MonotonicTime, index: usize) {
@@ -148,7 +152,8 @@ impl ScriptedSite {
 
     pub(crate) fn advance_epoch(&mut self, now: MonotonicTime) {
         let change = self.cluster.advance_epoch();
-        self.broadcast_message(now, &FeedMessage::EpochChange(change));
+        // The replica that connected first is the source of changes.
+        self.publish_message(now, &FeedMessage::EpochChange(change), 1);
     }
 
     pub(crate) fn handle_datagram(
@@ -192,12 +197,7 @@ impl ScriptedSite {
         self.gateways[index].handle_timeout(now, &mut outbox);
         while let Some((replica, request)) = self.gateways[index].poll_feed_request() {
             let message = match request {
-                FeedRequest::GetSnapshot | FeedRequest::GetUpdates { .. } => {
-                    FeedMessage::Snapshot(SiteSnapshot {
-                        headers: self.headers[self.headers.len().saturating_sub(512)..].to_vec(),
-                        grants: self.grants.values().cloned().collect(),
-                    })
-                }
+                FeedRequest::GetDelta(request) => self.create_delta(request.size_max),
                 FeedRequest::GetTime { nonce_root } if !self.is_stalled => {
                     let statement = TimeStatement::new(
                         &self.cluster.bundle,
@@ -271,13 +271,32 @@ impl ScriptedSite {
         messages
     }
 
-    /// Sends `message` from every replica, and ends the chains that it outdates.
-    fn broadcast_message(&mut self, now: MonotonicTime, message: &FeedMessage) {
+    /// Returns the whole site as one chunk, if that fits `size_max`.
+    fn create_delta(&self, size_max: u32) -> FeedMessage {
+        let end = self
+            .grants
+            .last_key_value()
+            .map_or(0, |(index, _)| index.0 + 1);
+        let indexes = (0..end).map(GrantIndex);
+        let message = FeedMessage::Delta(SiteDelta {
+            headers: self.headers[self.headers.len().saturating_sub(DELTA_HEADER_COUNT_MAX)..]
+                .to_vec(),
+            deletions: indexes
+                .filter(|index| !self.grants.contains_key(index))
+                .collect(),
+            grants: self.grants.values().cloned().collect(),
+            suffix: DeltaSuffix::EmptyFrom(GrantIndex(end)),
+        });
+        match codec::encode(&message).len() as u32 {
+            required_size if required_size > size_max => FeedMessage::NoDelta { required_size },
+            _ => message,
+        }
+    }
+
+    /// Sends `message` from the first `sender_count` replicas, and ends the chains that it outdates.
+    fn publish_message(&mut self, now: MonotonicTime, message: &FeedMessage, sender_count: usize) {
         self.chains = None;
-        self.send_messages(
-            now,
-            vec![message.clone(); self.cluster.bundle.replicas.len()],
-        );
+        self.send_messages(now, vec![message.clone(); sender_count]);
     }
 
     /// Sends each replica's message to both gateways.

@@ -69,12 +69,15 @@ impl ChangeVersions {
 }
 
 impl Site {
-    /// Answers `request` in at most `size_max` bytes, unless not even one change fits.
+    /// Answers `request` in at most `size_max` bytes, unless not even one change fits or grants are missing.
     pub(crate) fn create_table_item(
         &self,
         request: TableRequest,
         size_max: usize,
     ) -> Option<DeliveryItem> {
+        if !self.is_complete() {
+            return None;
+        }
         let (changes, site_version) = (&self.change_versions, self.get_version());
         let is_known =
             (changes.snapshot_version..=site_version).contains(&request.cursor.base_version);

@@ -6,6 +6,7 @@ mod documents;
 mod epochs;
 mod offer;
 mod site;
+mod tree;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use self::documents::Documents;
 use self::epochs::EpochHistory;
 pub(crate) use self::offer::{Candidate, Offer, SignerSet};
 pub(crate) use self::site::{GrantChanges, Site, SiteTransition};
+pub(crate) use self::tree::{Boundary, PartialTree};
 
 /// How long a superseded offer or a time batch stays available for retransmissions.
 const RETENTION_DURATION: Duration = Duration::from_millis(1500);
@@ -46,7 +48,7 @@ const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
 pub(crate) enum Publication {
     /// An update that a correct replica has committed, before its certificate.
     Committed(SiteUpdate),
-    /// A newer certified version. Its attestations follow.
+    /// A newer certified version, or more grants of the current one. Its attestations follow.
     Site(SiteTransition),
     /// The attestations of the current version: at least a quorum, in replica order.
     Attestations {
@@ -131,7 +133,14 @@ impl Catalog {
     pub(crate) fn apply_publication(&mut self, now: MonotonicTime, publication: Publication) {
         match publication {
             Publication::Committed(update) => self.site.record_committed_update(now, update),
-            Publication::Site(transition) => self.site.apply_transition(now, transition),
+            Publication::Site(transition) => {
+                self.site.apply_transition(now, transition);
+                let superseded = self.superseded_offers.iter_mut().map(|(_, offer)| offer);
+                let offers = self.current_offer.iter_mut().chain(superseded.rev());
+                for offer in offers.take_while(|offer| offer.version == self.site.get_version()) {
+                    offer.tree = self.site.tree.clone();
+                }
+            }
             Publication::Attestations {
                 candidates,
                 quorum_size,

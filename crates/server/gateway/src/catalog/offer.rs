@@ -9,12 +9,10 @@ use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{AttestationTag, LeaseQuery, ObjectId};
-use qlease_core::{
-    Attestation, ChainExtension, GrantTree, MonotonicTime, ReplicaId, SiteVersion, WallTime,
-};
+use qlease_core::{Attestation, ChainExtension, MonotonicTime, ReplicaId, SiteVersion, WallTime};
 use smallvec::SmallVec;
 
-use super::Site;
+use super::{PartialTree, Site};
 
 /// The most expiry that is given up to avoid a download: a third of the renewal budget.
 const EXPIRY_TOLERANCE: Duration = Duration::from_millis(100);
@@ -46,7 +44,7 @@ pub(crate) struct Offer {
     pub(crate) version: SiteVersion,
     /// The first header for a robot that has none in the window.
     pub(crate) first_recent_version: SiteVersion,
-    pub(crate) tree: Arc<GrantTree>,
+    pub(crate) tree: Arc<PartialTree>,
     /// The expiry that a robot without attestations gets.
     pub(crate) expiry: WallTime,
     /// When `expiry` last advanced.

@@ -9,10 +9,10 @@ use hashbrown::HashMap;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::HEADER_COUNT_MAX;
 use qlease_core::{
-    Grant, GrantIndex, GrantTree, MonotonicTime, RobotId, SiteHeader, SiteId, SitePolicy,
-    SiteVersion,
+    Grant, GrantIndex, MonotonicTime, RobotId, SiteHeader, SiteId, SitePolicy, SiteVersion,
 };
 
+use super::PartialTree;
 use super::changes::ChangeVersions;
 use super::deletions::DeletionLog;
 
@@ -25,16 +25,16 @@ const RECENT_DURATION: Duration = Duration::from_secs(3);
 /// The final content of each changed index. `None` deletes the grant.
 pub(crate) type GrantChanges = BTreeMap<GrantIndex, Option<Grant>>;
 
-/// A verified step from one certified version to a later one.
+/// A verified step from one certified version to a later one, or to more of its grants.
 #[derive(Debug)]
 pub(crate) struct SiteTransition {
     /// Whether `changes` replaces every grant.
     pub(crate) is_snapshot: bool,
     pub(crate) changes: GrantChanges,
-    /// Consecutive, hash-linked headers that end with the certified one.
+    /// The new headers, which end with the certified one. They can have gaps.
     pub(crate) headers: Vec<SiteHeader>,
     /// The tree of the certified version.
-    pub(crate) tree: Arc<GrantTree>,
+    pub(crate) tree: Arc<PartialTree>,
 }
 
 #[derive(Debug)]
@@ -51,7 +51,7 @@ pub(crate) struct Site {
     pub(crate) last_removal_version: SiteVersion,
     pub(crate) deletions: DeletionLog,
     pub(crate) change_versions: ChangeVersions,
-    pub(super) tree: Arc<GrantTree>,
+    pub(super) tree: Arc<PartialTree>,
     /// The newest version that `deletions` covers.
     committed_version: SiteVersion,
     committed_at: MonotonicTime,
@@ -59,6 +59,8 @@ pub(crate) struct Site {
     robots: HashMap<GrantIndex, RobotId>,
     /// The grant that each robot had before its zones last changed.
     replaced_grants: HashMap<RobotId, Grant>,
+    /// The robots that have lost their grants since the site was last complete.
+    partial_deletions: HashMap<RobotId, SiteVersion>,
     /// Consecutive and never empty, oldest first.
     headers: VecDeque<HeaderRecord>,
 }
@@ -80,6 +82,7 @@ impl Site {
             grants: HashMap::new(),
             robots: HashMap::new(),
             replaced_grants: HashMap::new(),
+            partial_deletions: HashMap::new(),
             headers: VecDeque::from([initial]),
         }
     }
@@ -94,11 +97,17 @@ impl Site {
         replaced.filter(|replaced| replaced.key_hash == grant.key_hash)
     }
 
+    /// Returns whether all grants have arrived. Otherwise an unknown robot or index can have one.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.tree.get_boundary().is_none()
+    }
+
     /// Finds the certified or a later version in which `robot` has no grant.
     pub(crate) fn find_removal_version(&self, robot: &RobotId) -> Option<SiteVersion> {
         match self.get_grant(robot) {
             Some(_) => self.deletions.find_uncertified(robot),
-            None => Some(self.get_version()),
+            None if self.is_complete() => Some(self.get_version()),
+            None => self.partial_deletions.get(robot).copied(),
         }
     }
 
@@ -230,6 +239,13 @@ impl Site {
         deleted_robots.retain(|robot| !self.grants.contains_key(robot));
         for robot in &deleted_robots {
             self.replaced_grants.remove(robot);
+        }
+        if self.is_complete() {
+            self.partial_deletions = HashMap::new();
+        } else {
+            let version = self.get_version();
+            (self.partial_deletions)
+                .extend(deleted_robots.iter().map(|robot| (robot.clone(), version)));
         }
         self.deletions
             .record_certified(deleted_robots, self.get_version());

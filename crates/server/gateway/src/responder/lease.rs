@@ -63,10 +63,12 @@ pub(super) fn serve_lease(
         || matches!(reply.selection, Selection::Missing { .. })
         || matches!(reply.source, SourceKey::Address(_));
     let find_grant = || {
-        catalog
-            .site
-            .get_grant(&query.robot)
-            .ok_or(RefusalReason::NoGrant)
+        catalog.site.get_grant(&query.robot).ok_or_else(|| {
+            match catalog.site.find_removal_version(&query.robot) {
+                Some(_) => RefusalReason::NoGrant,
+                None => RefusalReason::NotReady,
+            }
+        })
     };
     let grant = needs_grant.then(find_grant).transpose()?;
     let (offer, signers) = grant

@@ -23,10 +23,6 @@ pub(super) const UDP_BLOCKED_MESSAGE: &str = "replica answers no UDP probe, so i
 /// The capacity in bytes of the queue of requests to one replica: several hundred requests.
 const REQUEST_QUEUE_SIZE: usize = 64 << 10;
 
-/// The frame limit in bytes while no snapshot is awaited from the replica. It bounds how long one frame
-/// of a faulty replica occupies the uplink. A snapshot replaces a larger update.
-const UNREQUESTED_FRAME_SIZE_MAX: usize = 64 << 20;
-
 /// A larger frame is decoded on another thread, so that it delays only its own feed.
 const INLINE_DECODE_SIZE_MAX: usize = 64 << 10;
 
@@ -86,6 +82,7 @@ pub(super) struct FeedLink {
 }
 
 impl FeedLink {
+    /// The link accepts no frame before [`Self::set_frame_size_max`].
     pub(super) fn spawn(
         replica: ReplicaId,
         endpoint: Endpoint,
@@ -93,7 +90,7 @@ impl FeedLink {
     ) -> Self {
         let config = LinkConfig {
             endpoint,
-            max_frame_bytes: UNREQUESTED_FRAME_SIZE_MAX,
+            max_frame_bytes: 0,
             max_queue_bytes: REQUEST_QUEUE_SIZE,
         };
         let (link_sender, link_events) = mpsc::channel(1);
@@ -123,17 +120,9 @@ impl FeedLink {
         let _ = self.link.try_send(codec::encode(request).into());
     }
 
-    pub(super) fn update_frame_limit(&self, is_awaiting_snapshot: bool) {
-        self.link.set_max_frame_bytes(match is_awaiting_snapshot {
-            true => FEED_MESSAGE_SIZE_MAX,
-            false => UNREQUESTED_FRAME_SIZE_MAX,
-        });
-    }
-
-    /// Returns the time since a partial frame last advanced.
-    pub(super) fn poll_progress_age(&self) -> Option<Duration> {
-        let monitor = self.link.get_progress_monitor();
-        monitor.poll_progress_time().map(|time| time.elapsed())
+    /// A longer frame ends the connection as soon as its length arrives.
+    pub(super) fn set_frame_size_max(&self, size_max: usize) {
+        self.link.set_max_frame_bytes(size_max);
     }
 
     pub(super) fn send_probe(&mut self, replica: ReplicaId, probe: &[u8]) {
@@ -299,26 +288,27 @@ mod tests {
         };
         let (sender, events) = mpsc::channel(8);
         let link = FeedLink::spawn(ReplicaId(0), endpoint, sender);
+        link.set_frame_size_max(1000);
         (listener, link, events)
     }
 
     #[tokio::test]
-    async fn frame_over_64_mib_is_read_only_while_a_snapshot_is_awaited() {
-        for is_awaiting_snapshot in [true, false] {
+    async fn frame_over_the_current_limit_ends_the_connection() {
+        for size_max in [2000, 1999] {
             let (mut listener, link, mut events) = spawn_link().await;
             let (_reader, mut writer) = listener.accept().await.split(16);
             assert!(matches!(
                 events.recv().await,
                 Some((_, FeedInput::Connected(..)))
             ));
-            link.update_frame_limit(is_awaiting_snapshot);
-            let frame = vec![0; UNREQUESTED_FRAME_SIZE_MAX + 1];
+            link.set_frame_size_max(size_max);
+            let frame = vec![0; 2000];
             writer.write_frame(&frame).await.ok();
             let is_refused = matches!(
                 events.recv().await,
                 Some((_, FeedInput::Disconnected(NetError::FrameTooLarge { .. })))
             );
-            assert_eq!(is_refused, !is_awaiting_snapshot);
+            assert_eq!(is_refused, size_max < 2000);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
-use qlease_net::{Endpoint, Identity, Protocol, ServerKey};
+use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey};
 use tokio::sync::{mpsc, watch};
 
 use super::Shared;
@@ -72,7 +72,6 @@ pub(super) async fn run_feeds(
             .await?;
         let now = read_monotonic_time();
         driver.close_wrong_links(now);
-        driver.report_snapshot_progress(now);
         driver.subscriber.handle_timeout(now);
         driver.flush_outputs(now);
         let timeout = driver
@@ -109,6 +108,9 @@ impl FeedDriver {
                 Ok(())
             }
             FeedInput::Rebound(_) => Ok(()),
+            FeedInput::Disconnected(NetError::FrameTooLarge { .. }) => {
+                self.subscriber.handle_oversized_frame(now, replica)
+            }
             FeedInput::Disconnected(error) => {
                 tracing::warn!(%replica, %error, "no connection to replica");
                 self.subscriber.handle_disconnected(replica);
@@ -127,16 +129,6 @@ impl FeedDriver {
         if now >= *next_warning_time || matches!(error, FeedError::Suspended(..)) {
             *next_warning_time = now + WARNING_INTERVAL;
             tracing::warn!(%replica, %error, "rejected a feed message");
-        }
-    }
-
-    fn report_snapshot_progress(&mut self, now: MonotonicTime) {
-        for (replica, feed) in (0..).map(ReplicaId).zip(&self.replicas) {
-            if self.subscriber.is_awaiting_snapshot(replica)
-                && let Some(age) = feed.link.as_ref().and_then(FeedLink::poll_progress_age)
-            {
-                self.subscriber.record_snapshot_progress(now, replica, age);
-            }
         }
     }
 
@@ -175,7 +167,7 @@ impl FeedDriver {
                 ));
             }
             if let Some(link) = &feed.link {
-                link.update_frame_limit(self.subscriber.is_awaiting_snapshot(replica));
+                link.set_frame_size_max(self.subscriber.get_frame_size_max(replica));
             }
             let previous = feed.reported_state.replace(state.get_label());
             if previous != feed.reported_state {

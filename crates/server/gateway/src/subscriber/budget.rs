@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-use borsh::BorshSerialize;
-use qlease_core::{MonotonicTime, SiteHeader, SiteVersion};
+use qlease_core::{MonotonicTime, SiteVersion};
 
 use super::{Subscriber, select_largest};
 
@@ -39,7 +38,6 @@ const BURST_BYTES_MAX: i64 = 16 << 10;
 pub(super) enum Charge {
     /// The gateway has requested it.
     Exempt,
-    Update(SiteVersion),
     Normal,
     /// Any host on the path can have sent it.
     Datagram,
@@ -62,41 +60,16 @@ pub(super) struct Budget {
     burst_balance_bytes: i64,
     /// Whether a datagram was charged since the last overdraft.
     has_datagram_charge: bool,
-    /// Only updates spend this, because datagrams can precede them by any time.
-    update_credit_bytes: usize,
-    /// The sizes of the updates that have preceded their credit.
-    deferred_updates: Vec<(SiteVersion, usize)>,
 }
-
-/// A transition has each index once, although up to this many large updates can have changed it.
-pub(super) const MERGED_COUNT_MAX: usize = 4;
-
-/// A correct replica is no further ahead while the others still certify the current version.
-const DEFERRED_COUNT_MAX: usize = 2;
 
 impl Budget {
     /// Charges a message of `size` bytes, and forgives half of the debt after an overdraft.
-    pub(super) fn charge_message(
-        &mut self,
-        size: usize,
-        charge: Charge,
-        credited_version: SiteVersion,
-    ) -> Option<Overdraft> {
+    pub(super) fn charge_message(&mut self, size: usize, charge: Charge) -> Option<Overdraft> {
         self.has_datagram_charge |= charge == Charge::Datagram;
-        match charge {
-            Charge::Exempt => {}
-            Charge::Update(version)
-                if version > credited_version
-                    && self.deferred_updates.len() < DEFERRED_COUNT_MAX =>
-            {
-                self.deferred_updates.push((version, size))
-            }
-            Charge::Update(_) => self.charge_update(size),
-            Charge::Normal | Charge::Datagram => {
-                let cost = (size + MESSAGE_OVERHEAD_BYTES) as i64;
-                self.balance_bytes -= cost;
-                self.burst_balance_bytes -= cost;
-            }
+        if charge != Charge::Exempt {
+            let cost = (size + MESSAGE_OVERHEAD_BYTES) as i64;
+            self.balance_bytes -= cost;
+            self.burst_balance_bytes -= cost;
         }
         if self.balance_bytes.min(self.burst_balance_bytes) >= -DEBT_BYTES_MAX {
             return None;
@@ -111,24 +84,6 @@ impl Budget {
             true => Overdraft::Unauthenticated,
             false => Overdraft::Authenticated,
         })
-    }
-
-    fn charge_update(&mut self, size: usize) {
-        self.balance_bytes -= size.saturating_sub(self.update_credit_bytes) as i64;
-        self.update_credit_bytes = self.update_credit_bytes.saturating_sub(size);
-    }
-
-    /// Credits `size` bytes for the updates up to `last_version`. They also repay a debt, which an
-    /// early update can have caused.
-    fn credit_updates(&mut self, last_version: SiteVersion, size: usize) {
-        self.update_credit_bytes = (self.update_credit_bytes + size).min(CREDIT_BYTES_MAX as usize);
-        let due = self
-            .deferred_updates
-            .extract_if(.., |(version, _)| *version <= last_version);
-        let due_size: usize = due.map(|(_, size)| size).sum();
-        let debt = usize::try_from(-self.balance_bytes).unwrap_or(0);
-        self.add_credit(debt.min(size));
-        self.charge_update(due_size);
     }
 
     pub(super) fn add_credit(&mut self, size: usize) {
@@ -153,25 +108,21 @@ impl Subscriber {
         self.bundle.get_signature_size_max() * 4 / 3 + ATTESTATION_OVERHEAD_BYTES
     }
 
-    /// Credits every feed with the updates and the attestations of the committed `headers`.
-    pub(super) fn credit_versions(
-        &mut self,
-        headers: &[SiteHeader],
-        changes: &impl BorshSerialize,
-    ) {
-        let headers =
-            &headers[headers.partition_point(|header| header.version <= self.credited_version)..];
-        let (Some(last), Ok(size)) = (headers.last(), borsh::object_length(&(headers, changes)))
-        else {
+    /// Credits every feed with the attestations of the committed versions up to `version`, and with
+    /// `update_size` bytes for their updates.
+    pub(super) fn credit_versions(&mut self, version: SiteVersion, update_size: usize) {
+        if version <= self.credited_version {
             return;
+        }
+        let version_count = match std::mem::replace(&mut self.credited_version, version) {
+            // The earlier versions precede the subscriptions.
+            SiteVersion(0) => 1,
+            previous => (version.0 - previous.0).min(CREDIT_BYTES_MAX as u64) as usize,
         };
-        self.credited_version = last.version;
         let overlap_credit = self.compute_tick_credit(OVERLAP_CREDIT).unwrap_or(0);
-        let credit = headers.len() * (self.get_signature_credit() + overlap_credit);
+        let credit = version_count * (self.get_signature_credit() + overlap_credit) + update_size;
         for feed in &mut self.feeds {
             feed.budget.add_credit(credit);
-            feed.budget
-                .credit_updates(last.version, size * headers.len().min(MERGED_COUNT_MAX));
         }
     }
 

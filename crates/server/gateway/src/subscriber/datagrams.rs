@@ -54,6 +54,7 @@ pub(super) struct DatagramPath {
     probes: Backoff,
     early_probes: TokenBucket,
     unanswered_probe_time: Option<MonotonicTime>,
+    pub(super) first_unanswered_time: Option<MonotonicTime>,
     /// The times of the last two probes, oldest first.
     probe_times: [Option<MonotonicTime>; 2],
     /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
@@ -99,6 +100,7 @@ impl DatagramPath {
             return None;
         }
         self.unanswered_probe_time = Some(now);
+        self.first_unanswered_time.get_or_insert(now);
         self.probe_times = [self.probe_times[1], Some(now)];
         Some(FeedDatagram {
             body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),

@@ -122,7 +122,10 @@ impl Subscriber {
         });
         if let Some((index, feed)) = candidate {
             feed.connection.epoch.is_source = true;
-            self.send_subscription(ReplicaId(index));
+            match announced_min {
+                Some(_) => self.send_subscription(ReplicaId(index)),
+                None => self.queue_subscription(ReplicaId(index)),
+            }
         }
     }
 

@@ -39,9 +39,7 @@ impl Subscriber {
         self.throttle_deadline.take_if(|deadline| *deadline <= now);
         self.has_epoch_delays = self.is_uplink_thin(now);
         // A starting gateway underestimates a queue, because it has not seen the idle uplink.
-        if self.compute_queue_delay() >= CONGESTION_DELAY_MIN
-            || self.site_sync.is_first_snapshot_slow()
-        {
+        if self.compute_queue_delay() >= CONGESTION_DELAY_MIN || self.is_download_slow() {
             self.throttle_deadline = Some(now + THROTTLE_DURATION);
         }
     }

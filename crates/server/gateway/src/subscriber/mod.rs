@@ -6,6 +6,9 @@
 mod attestations;
 mod budget;
 mod datagrams;
+mod deltas;
+mod download;
+mod draft;
 mod epochs;
 mod filters;
 mod site_sync;
@@ -30,6 +33,7 @@ use qlease_core::{
 use self::attestations::AttestationLog;
 use self::budget::Budget;
 use self::datagrams::DatagramPath;
+use self::download::Download;
 use self::epochs::FeedEpoch;
 use self::site_sync::SiteSync;
 use self::standby::FeedDelays;
@@ -65,10 +69,10 @@ pub enum FeedError {
     },
     #[error("chain extension follows no valid attestation")]
     UnexpectedExtension,
-    #[error("snapshot was not requested")]
-    UnexpectedSnapshot,
-    #[error("snapshot headers are missing, too many or not hash-linked")]
-    InvalidSnapshotHeaders,
+    #[error("delta was not requested")]
+    UnexpectedDelta,
+    #[error("headers of a delta are missing or not hash-linked")]
+    InvalidDeltaHeaders,
     #[error("grants from replica {replica} do not match the certified header of version {version}")]
     GrantMismatch {
         replica: ReplicaId,
@@ -134,6 +138,7 @@ pub(crate) struct Subscriber {
     publication_deadline: Option<MonotonicTime>,
     feeds: [Feed; REPLICA_COUNT_MAX],
     site_sync: SiteSync,
+    download: Download,
     time_batcher: TimeBatcher,
     credited_version: SiteVersion,
     tick_credit_time: Option<MonotonicTime>,
@@ -175,6 +180,7 @@ impl Subscriber {
             bundle,
             feeds: Default::default(),
             site_sync: SiteSync::new(site),
+            download: Download::default(),
             time_batcher: TimeBatcher::default(),
             requests: VecDeque::new(),
             publications: VecDeque::new(),
@@ -195,7 +201,8 @@ impl Subscriber {
             .get_open_root()
             .map(|_| MonotonicTime::ZERO);
         self.update_filter(replica);
-        self.send_subscription(replica);
+        // Credit for this one would reward a replica that keeps closing its connection.
+        self.queue_subscription(replica);
         self.ensure_epoch_source();
     }
 
@@ -218,28 +225,19 @@ impl Subscriber {
         attestations.get_latest_hash().is_some()
     }
 
-    pub(crate) fn is_awaiting_snapshot(&self, replica: ReplicaId) -> bool {
-        self.site_sync.is_awaiting_snapshot(replica)
-    }
-
-    /// Reports that a partial frame from `replica` advanced `age` before `now`.
-    pub(crate) fn record_snapshot_progress(
-        &mut self,
-        now: MonotonicTime,
-        replica: ReplicaId,
-        age: Duration,
-    ) {
-        self.site_sync.record_progress(now, replica, age);
+    /// Returns the size in bytes of the largest frame that a correct `replica` can send next.
+    pub(crate) fn get_frame_size_max(&self, replica: ReplicaId) -> usize {
+        let connection = &self.feeds[usize::from(replica.0)].connection;
+        connection.expected.get_frame_size_max()
     }
 
     /// Applies an `event` that starts or ends a connection.
     fn replace_connection(&mut self, replica: ReplicaId, event: FeedEvent) {
         if let Some(feed) = self.feeds.get_mut(usize::from(replica.0)) {
             feed.state.apply_event(event);
-            // A request can leave on the next connection before the driver reports that one.
             let previous = std::mem::take(&mut feed.connection).expected;
-            feed.connection.expected.snapshot_count = previous.snapshot_count;
-            feed.connection.expected.time_count = previous.time_count;
+            feed.connection.expected = previous.create_successor();
+            self.download.cancel_request(replica);
         }
     }
 
@@ -320,21 +318,18 @@ impl Subscriber {
                 {
                     // Faulty replicas can confirm a later version first. The certificate then credits both.
                     if update.header.version == self.credited_version.next() {
-                        self.credit_versions(std::slice::from_ref(&update.header), &update.changes);
+                        let size = borsh::object_length(&update).unwrap_or(0);
+                        self.credit_versions(update.header.version, size);
                     }
                     self.publications
                         .push_back(Publication::Committed(update.clone()));
                 }
                 self.site_sync.insert_update(replica, update);
-                return self.advance_site();
+                return self.advance_site(now);
             }
-            FeedMessage::Snapshot(snapshot) => {
-                self.site_sync.insert_snapshot(replica, snapshot)?;
-                return self.advance_site();
-            }
-            FeedMessage::Updates(updates) => {
-                self.site_sync.insert_missed_updates(replica, updates)?;
-                return self.advance_site();
+            FeedMessage::Delta(delta) => return self.handle_delta(now, replica, Ok(delta)),
+            FeedMessage::NoDelta { required_size } => {
+                return self.handle_delta(now, replica, Err(required_size));
             }
             FeedMessage::Time { nonce_root, time } => {
                 return self.handle_time(now, replica, nonce_root, time);
@@ -354,7 +349,7 @@ impl Subscriber {
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
             FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };
-        self.handle_attested_header(attested_hash)
+        self.handle_attested_header(now, attested_hash)
     }
 
     fn handle_time(
@@ -380,7 +375,11 @@ impl Subscriber {
         Ok(())
     }
 
-    fn handle_attested_header(&mut self, attested_hash: Digest) -> Result<(), FeedError> {
+    fn handle_attested_header(
+        &mut self,
+        now: MonotonicTime,
+        attested_hash: Digest,
+    ) -> Result<(), FeedError> {
         if attested_hash == self.site_sync.get_header_hash() {
             self.publish_attestations();
             return Ok(());
@@ -389,7 +388,7 @@ impl Subscriber {
             return Ok(());
         }
         self.site_sync.insert_certified_hash(attested_hash);
-        self.advance_site()
+        self.advance_site(now)
     }
 
     pub(crate) fn queue_nonce(&mut self, nonce: TimeNonce) {
@@ -399,26 +398,7 @@ impl Subscriber {
     pub(crate) fn handle_timeout(&mut self, now: MonotonicTime) {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
-        let snapshot_source = self.site_sync.choose_snapshot_source(
-            now,
-            self.bundle.get_fault_count_max(),
-            |replica, header_hash| {
-                let feed = &self.feeds[usize::from(replica.0)];
-                feed.state.is_connected() && feed.attestations.find_candidate(header_hash).is_some()
-            },
-        );
-        if let Some(replica) = snapshot_source {
-            self.feeds[usize::from(replica.0)]
-                .connection
-                .expected
-                .snapshot_count += 1;
-            let request = match self.site_sync.get_version() {
-                SiteVersion(0) => FeedRequest::GetSnapshot,
-                after_version => FeedRequest::GetUpdates { after_version },
-            };
-            self.requests.push_back((replica, request));
-        }
-
+        self.request_due_delta(now);
         if self.time_batcher.close_batch(now).is_some() {
             self.schedule_time_requests(now);
         }
@@ -442,7 +422,7 @@ impl Subscriber {
 
     pub(crate) fn poll_timeout(&self) -> Option<MonotonicTime> {
         [
-            self.site_sync.poll_timeout(),
+            (self.site_sync.find_missing_delta()).map(|_| self.download.poll_timeout()),
             self.time_batcher.poll_timeout(),
             self.poll_quorum_timeout(),
             self.publication_deadline,
@@ -470,39 +450,6 @@ impl Subscriber {
         self.publications.pop_front()
     }
 
-    fn advance_site(&mut self) -> Result<(), FeedError> {
-        let mut result = Ok(());
-        loop {
-            match self.site_sync.advance_version() {
-                Ok(None) => return result,
-                // The faulty data is gone, so the next iteration uses another replica's.
-                Err(error) => result = Err(error),
-                Ok(Some(transition)) => {
-                    for feed in &mut self.feeds {
-                        feed.attestations
-                            .remove_before(self.site_sync.get_header_hash());
-                    }
-                    // This drops older headers that reached their quorum after the new one.
-                    self.site_sync.retain_certified_hashes(|&hash| {
-                        is_certified(&self.feeds, &self.bundle, hash)
-                    });
-                    // A snapshot's earlier headers precede the subscriptions.
-                    let first_index =
-                        match transition.is_snapshot && self.credited_version == SiteVersion(0) {
-                            true => transition
-                                .headers
-                                .len()
-                                .saturating_sub(budget::MERGED_COUNT_MAX),
-                            false => 0,
-                        };
-                    self.credit_versions(&transition.headers[first_index..], &transition.changes);
-                    self.publications.push_back(Publication::Site(transition));
-                    self.publish_attestations();
-                }
-            }
-        }
-    }
-
     fn publish_attestations(&mut self) {
         let header_hash = self.site_sync.get_header_hash();
         let candidates: Vec<_> = self
@@ -513,6 +460,7 @@ impl Subscriber {
             .collect();
         let quorum_size = self.bundle.get_quorum_size();
         if candidates.len() >= quorum_size {
+            self.site_sync.record_served_version();
             if self.publication_deadline.take().is_some() {
                 tracing::info!("a quorum has attested the site in the new epoch");
             }
@@ -532,7 +480,12 @@ impl Subscriber {
     fn send_subscription(&mut self, replica: ReplicaId) {
         let credit = self.get_signature_credit();
         self.feeds[usize::from(replica.0)].budget.add_credit(credit);
+        self.queue_subscription(replica);
+    }
+
+    fn queue_subscription(&mut self, replica: ReplicaId) {
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
+        connection.expected.has_epoch_changes |= connection.epoch.is_source;
         let epoch = if connection.epoch.is_source {
             self.bundle.epoch
         } else {

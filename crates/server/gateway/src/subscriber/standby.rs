@@ -49,7 +49,7 @@ const STANDBY_TIME_REQUEST_DELAY: Duration = Duration::from_millis(100);
 pub(super) struct FeedDelays {
     /// The recent minimum of monotonic arrival time minus expiry.
     offset_min_us: Option<i128>,
-    round_trip_min: Option<Duration>,
+    pub(super) round_trip_min: Option<Duration>,
     /// How much later than the fastest the last chain value arrived.
     pub(super) queue_delay: Duration,
     queued_until: MonotonicTime,
@@ -74,11 +74,15 @@ impl FeedDelays {
         );
     }
 
+    /// Takes the time to any answer, which is at least a round trip.
+    pub(super) fn record_answer_time(&mut self, duration: Duration) -> Duration {
+        *(self.round_trip_min).insert(duration.min(self.round_trip_min.unwrap_or(duration)))
+    }
+
     /// Takes the `round_trip` of a request whose answer followed the last chain value on its transport.
     /// No queue exceeds it, so a larger `queue_delay` is a clock step, and moves `offset_min_us`.
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
-        let round_trip_min = round_trip.min(self.round_trip_min.unwrap_or(round_trip));
-        self.round_trip_min = Some(round_trip_min);
+        let round_trip_min = self.record_answer_time(round_trip);
         if self.queue_delay > round_trip + QUEUE_DELAY_MIN
             && let Some(offset_min_us) = &mut self.offset_min_us
         {

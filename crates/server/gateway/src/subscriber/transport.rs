@@ -36,6 +36,9 @@ impl Subscriber {
         }
         let (index, epoch) = (usize::from(replica.0), self.bundle.epoch);
         let connection = &mut self.feeds[index].connection;
+        if size > connection.expected.get_frame_size_max() {
+            return self.handle_oversized_frame(now, replica);
+        }
         let is_same_epoch = connection.epoch.announced == Some(epoch);
         let charge = message.as_ref().map_or(Charge::Normal, |message| {
             connection.expected.check_message(epoch, message)
@@ -52,6 +55,17 @@ impl Subscriber {
             self.feeds[index].connection.expected.violation = Some(Violation::InvalidFrame);
         }
         self.finish_input(now, replica, size, charge).and(result)
+    }
+
+    /// Handles a frame over [`Self::get_frame_size_max`]. A driver reports it by its length, unread.
+    pub(crate) fn handle_oversized_frame(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+    ) -> Result<(), FeedError> {
+        self.suspend_feed(now, replica, Violation::OversizedFrame)?;
+        self.replace_connection(replica, FeedEvent::BacklogExceeded);
+        Ok(())
     }
 
     pub(crate) fn handle_datagram(
@@ -73,6 +87,10 @@ impl Subscriber {
         }
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
             Ok(DatagramBody::Ticket(ticket)) if path.record_ticket(now) => {
+                if let Some(time) = path.first_unanswered_time.take() {
+                    feed.delays
+                        .record_answer_time(now.saturating_duration_since(time));
+                }
                 if feed.state.get_ticket().is_some()
                     && let Some(round_trip) = path.measure_round_trip(now)
                 {
@@ -226,7 +244,7 @@ impl Subscriber {
                 feed.delays
                     .record_datagram_value(now, candidate.expiry, delay_min);
             }
-            return self.handle_attested_header(header_hash);
+            return self.handle_attested_header(now, header_hash);
         }
         let epoch = &feed.connection.epoch;
         let is_held = epoch.differs_from(self.bundle.epoch)
@@ -251,7 +269,7 @@ impl Subscriber {
         // Without chains, no attestation states the interval, so the rate of a correct replica is unknown.
         let overdraft = feed
             .budget
-            .charge_message(size, charge, self.credited_version)
+            .charge_message(size, charge)
             .filter(|_| self.has_long_chains());
         if overdraft == Some(Overdraft::Unauthenticated) {
             tracing::warn!(%replica, "datagrams exceed the feed's budget; using TCP for {DATAGRAM_PAUSE_DURATION:?}");

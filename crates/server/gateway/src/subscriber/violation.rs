@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
-use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedMessage};
+use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedMessage, UPDATE_SIZE_MAX};
+use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::{Digest, Epoch, ReplicaId, SiteVersion, WallTime};
 
 use super::Subscriber;
@@ -14,6 +15,9 @@ use super::budget::Charge;
 
 /// A replica that is configured with chains of this duration has one at every interval.
 const CHAIN_DURATION_MIN: Duration = Duration::from_millis(2 * ATTESTATION_INTERVAL_MS_MAX as u64);
+
+/// Exceeds an update and an attestation.
+const UNREQUESTED_FRAME_SIZE_MAX: usize = 2 * UPDATE_SIZE_MAX;
 
 /// Exceeds the signatures of every suite. A clock reading is free, so it must not be padded.
 const SIGNATURE_SIZE_MAX: usize = 4 << 10;
@@ -28,7 +32,9 @@ const RESTART_COUNT_MAX: u64 = 2;
 pub enum Violation {
     #[error("sent a malformed frame or an invalid signature on its connection")]
     InvalidFrame,
-    #[error("sent a snapshot or a clock reading that was not requested")]
+    #[error("sent a larger frame than any request permits")]
+    OversizedFrame,
+    #[error("sent a delta or a clock reading that was not requested")]
     UnrequestedAnswer,
     #[error("repeated a site version on its connection")]
     RepeatedUpdate,
@@ -43,7 +49,10 @@ pub enum Violation {
 /// What a correct replica may still send on one connection.
 #[derive(Debug, Default)]
 pub(super) struct ExpectedMessages {
-    pub(super) snapshot_count: u64,
+    delta_count: u64,
+    delta_size_max: usize,
+    /// Whether the replica has been asked for epoch changes.
+    pub(super) has_epoch_changes: bool,
     pub(super) time_count: u64,
     /// The changes that close this epoch and later ones.
     pub(super) epoch: Epoch,
@@ -57,11 +66,33 @@ pub(super) struct ExpectedMessages {
 }
 
 impl ExpectedMessages {
+    /// Returns the state of the next connection. A request can leave on it before the driver reports it.
+    pub(super) fn create_successor(self) -> Self {
+        Self {
+            delta_count: self.delta_count.min(1),
+            delta_size_max: self.delta_size_max,
+            has_epoch_changes: self.has_epoch_changes,
+            time_count: self.time_count,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn expect_delta(&mut self, size_max: usize) {
+        self.delta_size_max = size_max.max(self.delta_size_max);
+        self.delta_count += 1;
+    }
+
+    pub(super) fn get_frame_size_max(&self) -> usize {
+        let change_size_max = OBJECT_SIZE_MAX * usize::from(self.has_epoch_changes);
+        (UNREQUESTED_FRAME_SIZE_MAX.max(change_size_max)).max(self.delta_size_max)
+    }
+
     /// Checks a `message` of the connection while the gateway is in `current_epoch`.
     pub(super) fn check_message(&mut self, current_epoch: Epoch, message: &FeedMessage) -> Charge {
         match message {
-            FeedMessage::Snapshot(_) | FeedMessage::Updates(_) if self.snapshot_count > 0 => {
-                self.snapshot_count -= 1;
+            FeedMessage::Delta(_) | FeedMessage::NoDelta { .. } if self.delta_count > 0 => {
+                self.delta_count -= 1;
+                self.delta_size_max *= usize::from(self.delta_count > 0);
                 return Charge::Exempt;
             }
             FeedMessage::Time { time, .. }
@@ -70,7 +101,7 @@ impl ExpectedMessages {
                 self.time_count -= 1;
                 return Charge::Exempt;
             }
-            FeedMessage::Snapshot(_) | FeedMessage::Updates(_) | FeedMessage::Time { .. } => {
+            FeedMessage::Delta(_) | FeedMessage::NoDelta { .. } | FeedMessage::Time { .. } => {
                 self.violation = Some(Violation::UnrequestedAnswer)
             }
             FeedMessage::EpochChange(change)
@@ -82,7 +113,6 @@ impl ExpectedMessages {
             }
             FeedMessage::Update(update) if Some(update.header.version) > self.version => {
                 self.version = Some(update.header.version);
-                return Charge::Update(update.header.version);
             }
             FeedMessage::Update(_) => self.violation = Some(Violation::RepeatedUpdate),
             _ => {}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use qlease_core::feed::FeedMessage;
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::{AttestationStatement, Digest, ReplicaId, TimeStatement, WallTime, codec};
 use qlease_fixtures::create_grant;
 use qlease_gateway::FeedError;
@@ -11,6 +12,9 @@ use crate::harness::{ALL, Harness, STEP_MS, TestRobot};
 
 /// What the smallest supported uplink, 2 Mbit/s, carries in the 300 ms of a renewal (P5).
 const BURST_SIZE_MAX: usize = 250 * 300;
+
+/// Nearly the most grants that a replica sends as an update.
+const LARGE_UPDATE: std::ops::Range<u32> = 40..100;
 
 fn list_suspended(harness: &Harness) -> Vec<u8> {
     ALL.filter(|&replica| harness.gateway.is_feed_suspended(ReplicaId(replica)))
@@ -86,7 +90,7 @@ fn flood_of_valid_messages_is_suspended() {
 #[test]
 fn large_update_suspends_neither_its_first_nor_its_last_sender() {
     let mut harness = Harness::with_grants();
-    let update = FeedMessage::Update(harness.commit_version(0..0, (40..10_000).map(create_grant)));
+    let update = FeedMessage::Update(harness.commit_version(0..0, LARGE_UPDATE.map(create_grant)));
     for (replicas, step_count) in [(0..1, 9), (1..6, 15), (6..7, 60)] {
         replicas.for_each(|replica| harness.send_feed_message(replica, update.clone()).unwrap());
         run_steps(&mut harness, step_count, |harness| {
@@ -164,26 +168,19 @@ fn attestations_that_overtake_the_backlog_of_updates_cause_no_suspension() {
 }
 
 #[test]
-fn import_during_a_pause_causes_no_suspension_but_its_replay_does() {
+fn large_update_during_a_pause_causes_no_suspension_but_its_replay_does() {
     let mut harness = Harness::with_grants();
-    let update = harness.commit_version(0..0, (40..40_000).map(create_grant));
+    let update = harness.commit_version(0..0, LARGE_UPDATE.map(create_grant));
     harness.publish_update(1..7, &update);
     run_steps(&mut harness, 150, |harness| harness.send_extensions(1..7));
-    for expected in [&[][..], &[0]] {
+    let mut size = 0;
+    while list_suspended(&harness).is_empty() {
         harness.gateway.handle_connected(ReplicaId(0));
-        harness
-            .send_feed_message(0, FeedMessage::Update(update.clone()))
-            .ok();
-        assert_eq!(list_suspended(&harness), expected);
-        harness.send_attestations(ALL);
-        run_steps(&mut harness, 40, |harness| {
-            harness
-                .send_feed_message(0, harness.create_extension(0))
-                .ok();
-            harness.send_extensions(1..7);
-        });
-        assert_eq!(list_suspended(&harness), [0_u8; 0]);
+        drop(harness.send_feed_message(0, FeedMessage::Update(update.clone())));
+        size += codec::encode(&update).len();
+        assert!(size <= BURST_SIZE_MAX, "the gateway read {size} bytes");
     }
+    assert!(size > 2 * codec::encode(&update).len());
 }
 
 #[test]
@@ -221,7 +218,7 @@ fn replay_of_1500_versions_causes_no_suspension() {
 #[test]
 fn early_large_update_causes_no_suspension() {
     let mut harness = Harness::with_grants();
-    let update = FeedMessage::Update(harness.commit_version(0..0, (40..10_000).map(create_grant)));
+    let update = FeedMessage::Update(harness.commit_version(0..0, LARGE_UPDATE.map(create_grant)));
     harness.send_feed_message(0, update.clone()).unwrap();
     run_steps(&mut harness, 100, |harness| harness.send_extensions(ALL));
     for replica in 1..3 {
@@ -270,7 +267,7 @@ fn chain_values_of_a_minute_long_pause_cause_no_suspension() {
 
 #[test]
 fn each_violation_on_the_connection_suspends_its_feed() {
-    for index in 0..4 {
+    for index in 0..5 {
         let mut harness = Harness::with_grants();
         let announcement = FeedMessage::CurrentEpoch(harness.cluster.bundle.epoch);
         harness.send_feed_message(4, announcement).unwrap();
@@ -283,7 +280,14 @@ fn each_violation_on_the_connection_suspends_its_feed() {
             vec![0xff; 3],
             false_signature,
             codec::encode(&FeedMessage::Time { nonce_root, time }),
-            codec::encode(&FeedMessage::Snapshot(harness.snapshot.clone())),
+            codec::encode(
+                &harness
+                    .table
+                    .answer_request(harness.now, &DeltaRequest::WHOLE_SITE),
+            ),
+            codec::encode(&FeedMessage::Update(
+                harness.commit_version(0..0, (40..200).map(create_grant)),
+            )),
         ];
         let result = harness
             .gateway
@@ -345,7 +349,7 @@ fn start_after_eight_key_rotations_causes_no_suspension() {
 #[test]
 fn two_replicas_that_skip_a_version_cancel_no_credit() {
     let mut harness = Harness::with_grants();
-    let large = FeedMessage::Update(harness.commit_version(0..0, (40..1000).map(create_grant)));
+    let large = FeedMessage::Update(harness.commit_version(0..0, LARGE_UPDATE.map(create_grant)));
     let small = FeedMessage::Update(harness.commit_version(0..1, []));
     // Replica 2 is the nearest correct one. Replicas 0 and 1 confirm only its second update.
     let early = [(2, &large), (2, &small), (0, &small), (1, &small)];
@@ -382,8 +386,9 @@ fn creation_of_the_site_causes_no_suspension() {
 fn credit_for_large_updates_lasts_while_chain_values_precede_them() {
     let mut harness = Harness::with_grants();
     harness.chain_length = 2000;
-    let updates = [(); 2]
-        .map(|()| FeedMessage::Update(harness.commit_version(0..0, (40..2000).map(create_grant))));
+    let updates = [(); 2].map(|()| {
+        FeedMessage::Update(harness.commit_version(0..0, LARGE_UPDATE.map(create_grant)))
+    });
     // Replica 0 delivers both versions, which are certified together. The others follow 30 s apart.
     for replica in 0..3 {
         for update in updates.clone() {
@@ -448,7 +453,6 @@ fn replica_that_was_silent_cannot_send_a_burst_of_useless_messages() {
 }
 
 #[test]
-#[should_panic(expected = "known bug false-updates-fill-uplink")]
 fn replica_that_skipped_an_import_cannot_send_a_burst_of_false_updates() {
     let mut harness = Harness::with_grants();
     let import = harness.commit_version(0..0, (40..10_000).map(create_grant));
@@ -457,16 +461,12 @@ fn replica_that_skipped_an_import_cannot_send_a_burst_of_false_updates() {
     while list_suspended(&harness).is_empty() && !harness.gateway.must_close_feed(ReplicaId(0)) {
         update.header.version.0 += 1;
         size += codec::encode(&update).len();
-        assert!(
-            size <= BURST_SIZE_MAX,
-            "known bug false-updates-fill-uplink: the gateway read {size} bytes"
-        );
+        assert!(size <= BURST_SIZE_MAX, "the gateway read {size} bytes");
         drop(harness.send_feed_message(0, FeedMessage::Update(update.clone())));
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug false-updates-fill-uplink")]
 fn large_frame_with_an_uncommitted_update_closes_its_feed() {
     let mut harness = Harness::with_grants();
     let update = Harness::with_grants().commit_version(0..0, (40..40_000).map(create_grant));
@@ -478,10 +478,7 @@ fn large_frame_with_an_uncommitted_update_closes_its_feed() {
             list_suspended(harness) == [0] || harness.gateway.must_close_feed(ReplicaId(0));
         harness.send_extensions(u8::from(is_closed)..7);
     });
-    assert!(
-        is_closed,
-        "known bug false-updates-fill-uplink: the feed is open 10 s after {size} false bytes"
-    );
+    assert!(is_closed, "the feed is open 10 s after {size} false bytes");
 }
 
 #[test]

@@ -148,9 +148,9 @@ fn r11_closed_epoch_is_no_longer_served() {
         Err(RefusalReason::NotReady)
     );
 
-    for replica in ALL {
+    for _ in 0..2 {
         harness
-            .send_feed_message(replica, FeedMessage::EpochChange(change.clone()))
+            .send_feed_message(0, FeedMessage::EpochChange(change.clone()))
             .unwrap();
     }
     assert_eq!(harness.take_feed_requests(), []);

@@ -42,9 +42,9 @@ fn is_suspended_after_backlog(has_filter: bool) -> bool {
         harness.advance_time(STEP_MS);
         for request in harness.take_feed_requests() {
             match request {
-                (replica, FeedRequest::GetSnapshot) => {
-                    let snapshot = FeedMessage::Snapshot(harness.snapshot.clone());
-                    harness.send_feed_message(replica, snapshot).unwrap();
+                (replica, FeedRequest::GetDelta(request)) => {
+                    let delta = harness.table.answer_request(harness.now, &request);
+                    harness.send_feed_message(replica, delta).unwrap();
                 }
                 (6, FeedRequest::SetFilter(filter)) => version_min = filter.version_min,
                 _ => {}

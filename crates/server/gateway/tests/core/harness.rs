@@ -1,10 +1,11 @@
 //! A gateway with a virtual clock, seven scripted replicas and one scripted robot address.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use qlease_core::feed::{FeedMessage, FeedRequest, SiteSnapshot, SiteUpdate};
+use qlease_core::feed::{FeedMessage, FeedRequest, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::radio::{
     AttestationTag, Cookie, GatewayMessage, LeaseQuery, LeaseUpdate, OBJECT_SIZE_MAX, Query,
     RefusalReason, Request, RobotMessage, Selection, Summary,
@@ -15,6 +16,7 @@ use qlease_core::{
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{FeedError, Gateway, Outbox, Outcome};
+use qlease_replica::SiteTable;
 
 pub(crate) const STEP_MS: u64 = 50;
 pub(crate) const ALL: Range<u8> = 0..7;
@@ -28,8 +30,16 @@ pub(crate) struct Harness {
     pub(crate) step_ms: u64,
     pub(crate) chain_length: u16,
     pub(crate) snapshot: SiteSnapshot,
+    pub(crate) table: SiteTable,
     /// Each replica's current chain and its start.
     chains: [Option<(MonotonicTime, HashChain)>; 7],
+}
+
+/// The site on the replicas.
+#[derive(Clone)]
+pub(crate) struct SiteSnapshot {
+    pub(crate) headers: Vec<SiteHeader>,
+    pub(crate) grants: Vec<Grant>,
 }
 
 /// A served request.
@@ -90,6 +100,7 @@ impl Harness {
                 headers: vec![SiteHeader::create_initial(site)],
                 grants: Vec::new(),
             },
+            table: SiteTable::default(),
             chains: Default::default(),
         }
     }
@@ -122,19 +133,23 @@ impl Harness {
                 .into_iter()
                 .map(|grant| (grant.index, Some(grant))),
         );
-        for (index, grant) in &changes {
-            self.snapshot
-                .grants
-                .retain(|existing| existing.index != *index);
-            self.snapshot.grants.extend(grant.clone());
-        }
+        let grants = self
+            .snapshot
+            .grants
+            .drain(..)
+            .map(|grant| (grant.index, Some(grant)));
+        let mut grants = BTreeMap::from_iter(grants);
+        grants.extend(changes.iter().cloned());
+        self.snapshot.grants = grants.into_values().flatten().collect();
         let mut tree = GrantTree::default();
         tree.update_grants([], &self.snapshot.grants).unwrap();
         let header = self
             .get_header()
             .create_successor(tree.get_root(), deletions.map(GrantIndex).collect());
         self.snapshot.headers.push(header.clone());
-        SiteUpdate { header, changes }
+        let update = SiteUpdate { header, changes };
+        self.table.apply_update(self.now, update.clone(), None);
+        update
     }
 
     pub(crate) fn revoke_grants(&mut self, indexes: Range<u32>) {
@@ -142,12 +157,39 @@ impl Harness {
         self.publish_update(ALL, &update);
     }
 
+    /// Sends `update` and its attestation from each of `replicas`, or a large update as deltas.
     pub(crate) fn publish_update(&mut self, replicas: Range<u8>, update: &SiteUpdate) {
+        let message = FeedMessage::Update(update.clone());
+        if codec::encode(&message).len() > UPDATE_SIZE_MAX {
+            self.send_attestations(replicas);
+            while self.answer_delta_request() {}
+            return;
+        }
         for replica in replicas {
-            self.send_feed_message(replica, FeedMessage::Update(update.clone()))
-                .unwrap();
+            self.send_feed_message(replica, message.clone()).unwrap();
             self.send_attestation(replica).unwrap();
         }
+    }
+
+    /// Answers the request for a delta if one is due, and discards all other requests.
+    pub(crate) fn answer_delta_request(&mut self) -> bool {
+        let Some((replica, answer)) = self.prepare_delta(0) else {
+            return false;
+        };
+        self.send_feed_message(replica, answer).unwrap();
+        true
+    }
+
+    /// Waits for `duration_ms`, and returns the replica that was last asked for a delta, with its answer.
+    pub(crate) fn prepare_delta(&mut self, duration_ms: u64) -> Option<(u8, FeedMessage)> {
+        self.run_timers(duration_ms);
+        let mut requests = self.take_feed_requests().into_iter().rev();
+        requests.find_map(|(replica, request)| match request {
+            FeedRequest::GetDelta(request) => {
+                Some((replica, self.table.answer_request(self.now, &request)))
+            }
+            _ => None,
+        })
     }
 
     pub(crate) fn send_attestations(&mut self, replicas: Range<u8>) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal};
 use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, SiteId, TimeStatement};
 use qlease_registry::GatewayKeys;
@@ -19,7 +20,8 @@ const TIME_SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
 #[derive(Debug)]
 pub(super) struct Subscription {
     pub(super) epochs: EpochSubscription,
-    site: SiteId,
+    pub(super) site: SiteId,
+    pub(super) delta_request: Option<DeltaRequest>,
     /// Whether the gateway's key may read the site, or `None` while the replica has no state.
     access: Option<Result<(), FeedRefusal>>,
     /// The latest unanswered time request.
@@ -44,6 +46,7 @@ impl Attester {
         let subscription = self.subscriptions.entry(link).or_insert(Subscription {
             epochs: EpochSubscription::default(),
             site: id,
+            delta_request: None,
             access: None,
             nonce_root: None,
         });

@@ -9,6 +9,7 @@
 //! push the ledger's events after it takes that reading, so that no reading outlasts a suspension.
 
 mod clock_monitor;
+mod deltas;
 mod epoch_feed;
 mod gateways;
 mod overlap;
@@ -19,7 +20,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use qlease_core::feed::FeedFilter;
+use qlease_core::feed::{FeedFilter, FeedMessage, UPDATE_SIZE_MAX};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     ClockReading, Epoch, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
@@ -28,6 +29,7 @@ use qlease_registry::{GatewayKeys, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
+use self::deltas::DeltaQueue;
 use self::gateways::Subscription;
 use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
@@ -35,12 +37,13 @@ pub use self::site::AttestationSchedule;
 use self::site::SiteAttester;
 use crate::attested_time::AttestedTime;
 use crate::cluster_clock::ClusterClock;
-use crate::event::{CommittedHeader, Deadlines, LedgerEvent};
+use crate::event::{CommittedVersion, Deadlines, LedgerEvent};
 use crate::input::AttesterInput;
 use crate::link::{LinkId, Outbox, Transmit, encode_frame};
 use crate::message::PeerMessage;
 use crate::metrics::Metrics;
 use crate::options::ReplicaOptions;
+use crate::site_table::SiteTable;
 
 /// What signing an attestation in one epoch needs.
 #[derive(Debug)]
@@ -77,6 +80,7 @@ pub(crate) struct Attester {
     /// Feed frames by the epoch that they close.
     epoch_changes: BTreeMap<Epoch, Bytes>,
     receipts: ReceiptQueue,
+    deltas: DeltaQueue,
     time_requests: VecDeque<LinkId>,
     next_tick_at: MonotonicTime,
     time_signature_budget: TokenBucket,
@@ -109,6 +113,7 @@ impl Attester {
             gateway_keys: None,
             epoch_changes: BTreeMap::new(),
             receipts: ReceiptQueue::default(),
+            deltas: DeltaQueue::default(),
             time_requests: VecDeque::new(),
             next_tick_at: now.monotonic,
             time_signature_budget: TokenBucket::default(),
@@ -280,6 +285,7 @@ impl Attester {
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
             }
+            AttesterInput::GetDelta(link, request) => self.queue_delta_request(link, request),
             AttesterInput::SetFilter(link, filter) => self.set_filter(link, filter),
             AttesterInput::Unsubscribe(link) => {
                 self.filters.remove(&link);
@@ -303,6 +309,7 @@ impl Attester {
         }
         self.record_attested_time(now);
         self.answer_time_request(now);
+        self.answer_delta_request(now.monotonic);
         self.sign_receipts(now.monotonic);
     }
 
@@ -312,6 +319,7 @@ impl Attester {
             self.events.front().map(|_| MonotonicTime::ZERO),
             self.overlaps.poll_timeout(),
             self.receipts.poll_timeout(),
+            self.deltas.poll_timeout(),
             can_sign_time.then_some(self.get_next_signature_time()),
             Some(self.clock.poll_timeout()),
         ];
@@ -401,20 +409,25 @@ impl Attester {
         }
     }
 
-    fn publish_version(&mut self, now: ClockReading, version: CommittedHeader) {
-        let id = version.site;
+    fn publish_version(&mut self, now: ClockReading, version: CommittedVersion) {
+        let (header, update) = (&version.update.header, &version.update);
+        let id = header.site;
         let site = self
             .sites
             .entry(id)
             .or_insert_with(|| SiteAttester::new(id, self.schedule));
         site.set_header(
-            version.version,
-            version.header_hash,
+            header.version,
+            header.compute_hash(),
             self.stored_block.height,
         );
-        if let Some(frame) = &version.update_frame {
-            site.broadcast_frame(frame, &mut self.outbox);
+        if version.is_loaded {
+            site.table = SiteTable::default();
+        } else if borsh::object_length(update).is_ok_and(|size| size < UPDATE_SIZE_MAX) {
+            let frame = encode_frame(&FeedMessage::Update(update.clone()));
+            site.broadcast_frame(&frame, &mut self.outbox);
         }
+        (site.table).apply_update(now.monotonic, version.update, version.tree);
         // R1: attesting every version leaves replicas at different heights one version in common.
         self.attest_sites(now, id..=id);
     }

@@ -15,6 +15,7 @@ use rand::Rng;
 
 use super::EpochSigner;
 use crate::link::{LinkId, Outbox, encode_frame};
+use crate::site_table::SiteTable;
 
 /// The least time between the ticks of two groups of sites. With a long interval and many gateways,
 /// the groups spread a replica's packets over the interval (`journal/scale.md`).
@@ -151,6 +152,7 @@ pub(super) struct SiteAttester {
     /// The header and the tick time of the last signature. It outlasts a discarded chain.
     last_signature: (Digest, WallTime),
     pub(super) subscribers: BTreeMap<LinkId, FeedFilter>,
+    pub(super) table: SiteTable,
 }
 
 impl SiteAttester {
@@ -164,6 +166,7 @@ impl SiteAttester {
             replaced: Vec::new(),
             last_signature: Default::default(),
             subscribers: BTreeMap::new(),
+            table: SiteTable::default(),
         }
     }
 

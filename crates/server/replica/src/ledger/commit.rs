@@ -11,7 +11,7 @@ use super::records::DISK_STATUS;
 use super::recovery::Recovery;
 use super::state::{Batch, State};
 use crate::ReplicaError;
-use crate::event::{CommittedHeader, LedgerEvent};
+use crate::event::{CommittedVersion, LedgerEvent};
 use crate::message::{Nonce, Payload};
 
 /// The effects of blocks that are durable.
@@ -20,7 +20,7 @@ pub(super) struct StoredBatch {
     /// The log's epoch before the blocks.
     pub(super) first_epoch: Epoch,
     pub(super) epoch: Epoch,
-    pub(super) versions: Vec<CommittedHeader>,
+    pub(super) versions: Vec<CommittedVersion>,
     pub(super) decisions: Vec<DecisionRecord>,
 }
 

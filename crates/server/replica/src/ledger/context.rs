@@ -16,7 +16,7 @@ use super::records::{DISK_STATUS, DiskStatus};
 use super::search_index::SearchIndex;
 use super::transfer::{IncomingTransfers, Subject};
 use crate::cluster_clock::ClusterClock;
-use crate::event::{CommittedHeader, LedgerEvent};
+use crate::event::{CommittedVersion, LedgerEvent};
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::message::{PeerMessage, Progress, TransferId};
 use crate::metrics::Metrics;
@@ -179,7 +179,7 @@ impl Context {
     }
 
     /// Passes the site `versions` up to the durable `height` to the attester.
-    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<CommittedHeader>) {
+    pub(super) fn publish_commit(&mut self, height: Height, versions: Vec<CommittedVersion>) {
         self.events
             .extend(versions.into_iter().map(LedgerEvent::SiteChanged));
         self.events.push_back(LedgerEvent::Committed { height });

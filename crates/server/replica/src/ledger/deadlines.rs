@@ -14,7 +14,7 @@ use std::mem;
 use qlease_core::{Digest, MonotonicTime, SiteId};
 use qlease_registry::{Registry, RobotChange, Role, VerifiedDecision};
 
-use crate::event::{CommittedHeader, REVOCATION_DEADLINE};
+use crate::event::{CommittedVersion, REVOCATION_DEADLINE};
 
 /// The robot changes of one author that one call evaluates again. An author can have 3 million
 /// pending, and evaluating all of them after each block would delay the blocks of other authors.
@@ -76,11 +76,11 @@ impl DeadlineTracker {
     pub(super) fn record_block<'a>(
         &mut self,
         applied_changes: impl Iterator<Item = &'a RobotChange>,
-        headers: &[CommittedHeader],
+        headers: &[CommittedVersion],
     ) {
         if !self.removals.is_empty() && !headers.is_empty() {
             self.changed_sites
-                .extend(headers.iter().map(|header| header.site));
+                .extend(headers.iter().map(|version| version.update.header.site));
             self.changed_robot_hashes
                 .extend(applied_changes.map(hash_robot_id));
         }

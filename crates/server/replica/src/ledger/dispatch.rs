@@ -46,12 +46,6 @@ impl Ledger {
             LedgerInput::UploadProgress => self.bulk.record_upload_progress(now),
             LedgerInput::Subscribe(link, site) => self.gateways.add_subscription(link, site),
             LedgerInput::Unsubscribe(link) => self.gateways.remove_subscription(link),
-            LedgerInput::GetSiteSnapshot(link, known_version) => self.gateways.send_site_snapshot(
-                &mut self.context,
-                &self.phase,
-                link,
-                known_version,
-            ),
         }
         Ok(())
     }

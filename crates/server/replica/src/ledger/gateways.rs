@@ -2,15 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qlease_core::feed::FeedMessage;
 use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
-use qlease_core::{Digest, SiteId, SiteVersion};
+use qlease_core::{Digest, SiteId};
 
-use super::context::Context;
 use super::phase::Phase;
 use crate::ReplicaOptions;
-use crate::event::LedgerEvent;
-use crate::link::{LinkId, Transmit};
+use crate::link::LinkId;
 
 #[derive(Default)]
 pub(super) struct Gateways {
@@ -26,49 +23,12 @@ impl Gateways {
         self.sites.remove(&link);
     }
 
-    /// The snapshot leaves through the attester, in order with the updates that continue from it.
-    /// The updates after `known_version` replace it if they are retained.
-    pub(super) fn send_site_snapshot(
-        &self,
-        context: &mut Context,
-        phase: &Phase,
-        link: LinkId,
-        known_version: Option<SiteVersion>,
-    ) {
-        let message = self
-            .create_snapshot_message(phase, link, known_version)
-            .unwrap_or(FeedMessage::UnknownSite);
-        context
-            .events
-            .push_back(LedgerEvent::Forward(Transmit::new(link, &message)));
-    }
-
     /// Lists the site and key fingerprint of each subscription, whether it is served or refused.
     pub(super) fn list_subscriptions(&self) -> BTreeSet<(SiteId, Digest)> {
         self.sites
             .iter()
             .map(|(link, site)| (*site, link.get_key_hash()))
             .collect()
-    }
-
-    fn create_snapshot_message(
-        &self,
-        phase: &Phase,
-        link: LinkId,
-        known_version: Option<SiteVersion>,
-    ) -> Option<FeedMessage> {
-        let (site, state) = (*self.sites.get(&link)?, &phase.get_log()?.state);
-        match state
-            .registry
-            .gateway_keys()
-            .check_access(&link.get_key_hash(), site)
-        {
-            Ok(()) => known_version
-                .and_then(|version| state.recent_updates.get(&site)?.list_updates_after(version))
-                .map(FeedMessage::Updates)
-                .or_else(|| state.create_site_snapshot(site).map(FeedMessage::Snapshot)),
-            Err(refusal) => Some(FeedMessage::Refused(refusal)),
-        }
     }
 }
 

@@ -15,7 +15,7 @@ use self::backlog::{BacklogEntry, BacklogWindow};
 use self::holders::{EarlyNames, PeerProgress};
 use super::block_space::{BlockSpace, Demand, Priority, QueueId};
 use super::deadlines::DeadlineTracker;
-use crate::event::{CommittedHeader, Requester};
+use crate::event::{CommittedVersion, Requester};
 
 /// The total size of each [`Priority`]. The limits are separate, so bulk enrolment cannot keep a
 /// revocation out. One author gets half of what is free, which fits a client's window, so a
@@ -277,7 +277,7 @@ impl Mempool {
         registry: &Registry,
         mut decisions: Vec<SignedDecision>,
         records: &[DecisionRecord],
-        headers: &[CommittedHeader],
+        headers: &[CommittedVersion],
     ) {
         // A forged decision has no record, and must use none of its alleged author's share.
         if decisions.len() != records.len() {

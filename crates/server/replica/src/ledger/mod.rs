@@ -41,7 +41,6 @@ mod phase;
 mod progress_record;
 mod proposal;
 mod proposal_transfer;
-mod recent_updates;
 mod reconfiguration;
 mod records;
 mod recovery;

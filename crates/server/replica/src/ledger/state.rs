@@ -1,11 +1,10 @@
 //! The replicated state: its creation, loading, and the execution of blocks.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 
 use qlease_consensus::{CommittedBlock, Tip, ValidatorSet};
-use qlease_core::feed::{FeedMessage, SNAPSHOT_REMOVAL_COUNT_MAX, SiteSnapshot, SiteUpdate};
-use qlease_core::{Digest, Height, SiteHeader, SiteId, TrustBundle, codec};
+use qlease_core::feed::SiteUpdate;
+use qlease_core::{Digest, Height, TrustBundle, codec};
 use qlease_registry::{
     DecisionRecord, Genesis, Registry, RegistryLoader, RulesVersion, compute_parent_digest,
     encode_log_key,
@@ -14,17 +13,14 @@ use qlease_registry::{
 use super::block_store::{BlockEncoder, create_block_deletion, find_first_height, read_blocks};
 use super::context::Context;
 use super::mempool::Mempool;
-use super::recent_updates::RecentUpdates;
 use super::records::{BUNDLES, DISK_STATUS, DiskStatus, RegistryRecords, TIP};
 use crate::ReplicaError;
-use crate::event::CommittedHeader;
-use crate::link::encode_frame;
+use crate::event::CommittedVersion;
 use crate::message::Payload;
 use crate::storage::{Storage, StorageError, Table, View, Write};
 
-/// Headers kept per site for restarting gateways: 6.5 s of a site that changes in 40
-/// blocks a second.
-const RECENT_HEADER_COUNT: usize = 256;
+/// The attester hashes an update of up to this many changes itself, which takes about 1 ms.
+const HASHED_CHANGE_COUNT_MAX: usize = 256;
 
 /// The disk stores audit entries in portions of this size while later decisions execute. At 150 MB/s
 /// one takes 7 ms, which is several times the fixed cost of its sync.
@@ -96,15 +92,13 @@ pub(super) struct State {
     pub(super) validators: ValidatorSet,
     /// The lowest height whose block is stored, or the next height if none is.
     pub(super) first_block_height: Height,
-    recent_headers: BTreeMap<SiteId, VecDeque<SiteHeader>>,
-    pub(super) recent_updates: BTreeMap<SiteId, RecentUpdates>,
 }
 
 /// The effects of blocks that are executed in memory and not yet durable.
 pub(super) struct Batch {
     pub(super) registry_records: RegistryRecords,
     pub(super) writes: Vec<Write>,
-    pub(super) versions: Vec<CommittedHeader>,
+    pub(super) versions: Vec<CommittedVersion>,
     pub(super) decisions: Vec<DecisionRecord>,
 }
 
@@ -138,11 +132,6 @@ impl State {
         Ok(Self {
             validators: ValidatorSet::new(registry.get_trust_bundle()),
             first_block_height: find_first_height(view)?.unwrap_or(tip.next_height()),
-            recent_updates: BTreeMap::new(),
-            recent_headers: registry
-                .iter_sites()
-                .map(|site| (site.get_id(), [site.get_header().clone()].into()))
-                .collect(),
             registry,
             tip,
         })
@@ -244,7 +233,7 @@ impl State {
             effects
                 .site_updates
                 .into_iter()
-                .map(|update| self.record_update(update)),
+                .map(|update| self.create_version(update)),
         );
         batch.writes.push(TIP.create_write(&self.tip));
         if let Some(bundle) = effects.next_trust_bundle {
@@ -266,60 +255,28 @@ impl State {
         }
     }
 
-    pub(super) fn list_current_versions(&self) -> Vec<CommittedHeader> {
-        let sites = self.registry.iter_sites();
-        sites
-            .map(|site| CommittedHeader {
-                site: site.get_id(),
-                version: site.get_header().version,
-                header_hash: site.get_header().compute_hash(),
-                update_frame: None,
-            })
-            .collect()
-    }
-
-    pub(super) fn create_site_snapshot(&self, site: SiteId) -> Option<SiteSnapshot> {
-        let headers = self.recent_headers.get(&site)?;
-        let mut removal_count = 0;
-        let last_omitted = headers.iter().rposition(|header| {
-            removal_count += header.removals.len();
-            removal_count > SNAPSHOT_REMOVAL_COUNT_MAX
+    pub(super) fn list_current_versions(&self) -> Vec<CommittedVersion> {
+        let versions = self.registry.iter_sites().map(|site| {
+            let changes = (site.iter_grants()).map(|grant| (grant.index, Some(grant.clone())));
+            CommittedVersion {
+                update: SiteUpdate {
+                    header: site.get_header().clone(),
+                    changes: changes.collect(),
+                },
+                is_loaded: true,
+                tree: Some(site.get_tree().clone()),
+            }
         });
-        Some(SiteSnapshot {
-            headers: headers
-                .range(last_omitted.map_or(0, |index| index + 1)..)
-                .cloned()
-                .collect(),
-            grants: self
-                .registry
-                .get_site(site)?
-                .iter_grants()
-                .cloned()
-                .collect(),
-        })
+        versions.collect()
     }
 
-    fn record_update(&mut self, update: SiteUpdate) -> CommittedHeader {
-        let header = &update.header;
-        let headers = self.recent_headers.entry(header.site).or_default();
-        if headers.len() == RECENT_HEADER_COUNT {
-            headers.pop_front();
-        }
-        headers.push_back(header.clone());
-        let (site, version, header_hash) = (header.site, header.version, header.compute_hash());
-        let message = FeedMessage::Update(update);
-        let update_frame = Some(encode_frame(&message));
-        if let FeedMessage::Update(update) = message
-            && let Some(state) = self.registry.get_site(site)
-        {
-            let updates = self.recent_updates.entry(site).or_default();
-            updates.push_update(update, state.get_grant_count());
-        }
-        CommittedHeader {
-            site,
-            version,
-            header_hash,
-            update_frame,
+    fn create_version(&self, update: SiteUpdate) -> CommittedVersion {
+        let site = self.registry.get_site(update.header.site);
+        let site = site.filter(|_| update.changes.len() > HASHED_CHANGE_COUNT_MAX);
+        CommittedVersion {
+            tree: site.map(|site| site.get_tree().clone()),
+            is_loaded: false,
+            update,
         }
     }
 }

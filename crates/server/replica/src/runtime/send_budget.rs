@@ -9,12 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-/// The budget of one kind of connection: site snapshots of about 2,000,000 grants.
+/// The budget of one kind of connection: the largest chunks of 128 downloads.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
-
-/// The largest charge for one frame. The snapshot of a full site exceeds the whole budget, so the next
-/// frame would otherwise close its connection, and those of all other hosts.
-const FRAME_CHARGE_MAX: usize = QUEUED_BYTES_MAX / 6;
 
 /// One host's share of a budget. Clones share it.
 #[derive(Clone, Debug, Default)]
@@ -57,7 +53,7 @@ impl SendBudget {
 }
 
 fn compute_charge(frame: &Bytes) -> usize {
-    (frame.len() + FRAME_OVERHEAD_BYTES).min(FRAME_CHARGE_MAX)
+    frame.len() + FRAME_OVERHEAD_BYTES
 }
 
 impl AsRef<[u8]> for ChargedFrame {
@@ -81,15 +77,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn feeds_continue_while_four_gateways_download_the_largest_snapshot() {
-        let (budget, snapshot) = (
+    fn feeds_continue_while_four_gateways_download_the_largest_delta() {
+        let (budget, delta) = (
             SendBudget::default(),
             Bytes::from(vec![0; FEED_MESSAGE_SIZE_MAX]),
         );
         let hosts = [(); 4].map(|()| budget.add_host());
-        let _snapshots = hosts
+        let _deltas = hosts
             .each_ref()
-            .map(|host| host.charge_frame(snapshot.clone()).unwrap());
+            .map(|host| host.charge_frame(delta.clone()).unwrap());
         for host in hosts.iter().chain([&budget]) {
             assert!(
                 host.charge_frame(Bytes::from_static(b"attestation"))

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{Digest, Epoch, SiteId};
 use qlease_dst::{ALL, ReplicaCluster};
@@ -90,16 +91,16 @@ fn chains_continue_after_a_stall() {
 }
 
 #[test]
-fn site_snapshot_ends_with_the_attested_header() {
+fn site_delta_ends_with_the_attested_header() {
     let mut cluster = ReplicaCluster::start();
-    cluster.send_feed_request(0, FeedRequest::GetSnapshot);
-    let Some(FeedMessage::Snapshot(snapshot)) = cluster.outputs[0].other_feed_messages.last()
-    else {
-        panic!("expected a snapshot")
+    cluster.send_feed_request(0, FeedRequest::GetDelta(DeltaRequest::WHOLE_SITE));
+    cluster.run_millis(1);
+    let Some(FeedMessage::Delta(delta)) = cluster.outputs[0].other_feed_messages.last() else {
+        panic!("expected a delta")
     };
-    assert_eq!((snapshot.headers.len(), snapshot.grants.len()), (2, 1));
+    assert_eq!((delta.headers.len(), delta.grants.len()), (1, 1));
     assert_eq!(
-        snapshot.headers[1].compute_hash(),
+        delta.headers[0].compute_hash(),
         cluster.get_attested_header(0)
     );
 }

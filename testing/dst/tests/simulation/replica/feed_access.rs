@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest};
 use qlease_core::{Digest, Epoch, SiteId, SiteVersion};
 use qlease_dst::{ALL, ReplicaCluster};
@@ -45,7 +46,7 @@ fn request_feed(cluster: &mut ReplicaCluster, key_hash: Digest, site_name: &str)
             site: SiteId::from_name(site_name),
             epoch: Epoch(0),
         },
-        FeedRequest::GetSnapshot,
+        FeedRequest::GetDelta(DeltaRequest::WHOLE_SITE),
         FeedRequest::GetTime {
             nonce_root: Digest::ZERO,
         },
@@ -73,7 +74,10 @@ fn assert_refused(
     request_feed(cluster, key_hash, site_name);
     assert_eq!(
         take_messages(cluster, key_hash),
-        vec![FeedMessage::Refused(expected); 2]
+        [
+            FeedMessage::Refused(expected),
+            FeedMessage::NoDelta { required_size: 0 }
+        ]
     );
 }
 
@@ -84,7 +88,7 @@ fn assert_served(cluster: &mut ReplicaCluster, key_hash: Digest) {
     assert!(
         messages
             .iter()
-            .any(|message| matches!(message, FeedMessage::Snapshot(_)))
+            .any(|message| matches!(message, FeedMessage::Delta(_)))
     );
     assert!(
         messages
@@ -205,8 +209,10 @@ fn replica_with_an_old_or_empty_disk_sends_a_withdrawn_key_no_later_grant() {
         cluster.wait_until_attesting(&[0]);
         for message in take_messages(&mut cluster, FIRST_KEY) {
             match message {
-                FeedMessage::Refused(_) | FeedMessage::UnknownSite => {}
-                FeedMessage::Snapshot(snapshot) => assert_eq!(snapshot.grants.len(), 1),
+                FeedMessage::Refused(_)
+                | FeedMessage::UnknownSite
+                | FeedMessage::NoDelta { required_size: 0 } => {}
+                FeedMessage::Delta(delta) => assert_eq!(delta.grants.len(), 1),
                 message => panic!("received {message:?}"),
             }
         }
@@ -299,20 +305,5 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
     assert_eq!(
         summarize_feeds(&mut cluster).map(|(.., count)| count),
         [10, 20]
-    );
-}
-
-#[test]
-fn missed_updates_need_a_key_of_the_site() {
-    let mut cluster = ReplicaCluster::start();
-    cluster.decide_command(create_addition("south", &[FIRST_KEY]));
-    assert_refused(&mut cluster, FIRST_KEY, "north", FeedRefusal::WrongSite);
-    let request = FeedRequest::GetUpdates {
-        after_version: SiteVersion(0),
-    };
-    cluster.deliver_message(0, LinkId::Gateway(create_client(FIRST_KEY)), &request);
-    assert_eq!(
-        take_messages(&mut cluster, FIRST_KEY),
-        [FeedMessage::Refused(FeedRefusal::WrongSite)]
     );
 }

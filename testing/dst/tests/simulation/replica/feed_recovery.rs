@@ -7,7 +7,7 @@ use std::time::Duration;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{Digest, MonotonicTime, ReplicaId, SiteId, codec};
 use qlease_dst::{ALL, ReplicaCluster};
-use qlease_fixtures::create_site_enrolment;
+use qlease_fixtures::{create_grant, create_site_enrolment};
 use qlease_gateway::{Gateway, Outbox};
 use qlease_registry::{Command, GatewayKey, GatewayKeyChange};
 use qlease_replica::{ClientId, ConnectionId, LinkId};
@@ -19,7 +19,6 @@ const STEP_MS: u64 = 10;
 const FAST_RATE_KBIT_S: usize = 100_000;
 const GRANT_COUNT: u32 = 4000;
 
-/// More enrolments than replicas retain as updates.
 const LARGE_IMPORT: Range<u32> = GRANT_COUNT..GRANT_COUNT + 4200;
 
 /// Attestations and chain values arrive at once, as datagrams do beside a busy connection.
@@ -32,8 +31,10 @@ struct Site {
     feed_rates_kbit_s: [usize; 7],
     /// The busy connections get equal shares of it.
     uplink_rate_kbit_s: usize,
-    /// The replicas that were asked for a snapshot or for missed updates, in order.
+    /// The replicas that were asked for a delta, in order of their first request.
     sources: Vec<usize>,
+    /// The bytes of the updates and deltas that have arrived.
+    received_size: usize,
 }
 
 impl Site {
@@ -57,11 +58,19 @@ impl Site {
             feed_rates_kbit_s: [FAST_RATE_KBIT_S; 7],
             uplink_rate_kbit_s: FAST_RATE_KBIT_S,
             sources: Vec::new(),
+            received_size: 0,
         };
         site.connect_feeds();
         site.measure_recovery_ms(|_| {});
         site.sources.clear();
+        site.received_size = 0;
         site
+    }
+
+    fn restart_gateway(&mut self) {
+        let bundle = self.cluster.bundle.clone();
+        self.gateway = Gateway::new(SiteId::from_name("north"), bundle, [2; 32]);
+        self.connect_feeds();
     }
 
     fn connect_feeds(&mut self) {
@@ -102,7 +111,9 @@ impl Site {
         self.gateway
             .handle_timeout(self.now, &mut Outbox::default());
         while let Some((replica, request)) = self.gateway.poll_feed_request() {
-            if let FeedRequest::GetSnapshot | FeedRequest::GetUpdates { .. } = request {
+            if let FeedRequest::GetDelta(_) = request
+                && !self.sources.contains(&replica.0.into())
+            {
                 self.sources.push(replica.0.into());
             }
             let link = LinkId::Gateway(ClientId {
@@ -136,10 +147,10 @@ impl Site {
             }
         }
         if let Some((_, remaining_size)) = queue.front_mut().filter(|_| size > 0) {
+            self.received_size += size.min(*remaining_size);
             *remaining_size = remaining_size.saturating_sub(size);
-            match remaining_size {
-                0 => arrivals.extend(queue.pop_front().map(|(message, _)| message)),
-                _ => self.gateway.handle_feed_progress(self.now, replica),
+            if *remaining_size == 0 {
+                arrivals.extend(queue.pop_front().map(|(message, _)| message));
             }
         }
         for message in arrivals {
@@ -151,26 +162,32 @@ impl Site {
 }
 
 #[test]
-fn stalled_connection_beside_two_stopped_replicas_causes_no_snapshot() {
-    let mut site = Site::start();
-    site.cluster.kill_nodes(&[5, 6]);
-    site.feed_rates_kbit_s[2] = 0;
-    for start in (GRANT_COUNT..).step_by(200).take(5) {
-        site.cluster
-            .submit_command(&ALL, create_site_enrolment("north", start..start + 200));
-        for _ in 0..1000 / STEP_MS {
-            site.run_step();
-            site.gateway.check_readiness(site.now).unwrap();
+fn stalled_connection_beside_two_stopped_replicas_repeats_no_download() {
+    for stalled_index in 0..5 {
+        let mut site = Site::start();
+        site.cluster.kill_nodes(&[5, 6]);
+        site.feed_rates_kbit_s[stalled_index] = 0;
+        for start in (GRANT_COUNT..).step_by(200).take(5) {
+            site.cluster
+                .submit_command(&ALL, create_site_enrolment("north", start..start + 200));
+            for _ in 0..1000 / STEP_MS {
+                site.run_step();
+                site.gateway.check_readiness(site.now).unwrap();
+            }
         }
+        let size = site.received_size;
+        assert!(
+            (1000 * 50..1000 * 70).contains(&size),
+            "received {size} bytes"
+        );
     }
-    assert!(!site.queues[2].is_empty());
-    assert_eq!(site.sources, [0_usize; 0]);
 }
 
 #[test]
-fn two_slow_snapshot_sources_do_not_prolong_the_outage_of_a_fast_uplink() {
+fn two_slow_sources_do_not_prolong_the_outage_of_a_fast_uplink() {
     let mut site = Site::start();
     site.run_outage([create_site_enrolment("north", LARGE_IMPORT)]);
+    site.restart_gateway();
     let duration_ms = site.measure_recovery_ms(|site| {
         for &index in site.sources.iter().take(2) {
             site.feed_rates_kbit_s[index] = 200;
@@ -183,6 +200,21 @@ fn two_slow_snapshot_sources_do_not_prolong_the_outage_of_a_fast_uplink() {
     );
 }
 
+/// A restarted gateway needs every grant before it serves any.
+#[test]
+fn download_of_a_whole_site_takes_less_than_twice_the_time_of_its_bytes() {
+    let size = (0..GRANT_COUNT).map(|index| codec::encode(&create_grant(index)).len());
+    let size: usize = size.sum();
+    for rate_kbit_s in [250, 500, 2000] {
+        let mut site = Site::start();
+        site.uplink_rate_kbit_s = rate_kbit_s;
+        site.restart_gateway();
+        let (duration_ms, minimum_ms) = (site.measure_recovery_ms(|_| {}), size * 8 / rate_kbit_s);
+        println!("{rate_kbit_s} kbit/s: {duration_ms} ms for {minimum_ms} ms of grants");
+        assert!(duration_ms as usize <= 2 * minimum_ms);
+    }
+}
+
 #[test]
 fn missed_updates_end_the_outage_of_a_thin_uplink_within_a_renewal() {
     let mut site = Site::start();
@@ -193,24 +225,18 @@ fn missed_updates_end_the_outage_of_a_thin_uplink_within_a_renewal() {
 }
 
 #[test]
-#[should_panic(expected = "known bug long-outage-multiplies-snapshots")]
-fn outage_that_needs_a_snapshot_ends_as_soon_as_a_restart_would() {
+fn outage_with_a_large_import_ends_as_soon_as_a_restart_would() {
     let [outage_ms, restart_ms] = [false, true].map(|should_restart| {
         let mut site = Site::start();
         site.uplink_rate_kbit_s = 2000;
         site.run_outage([create_site_enrolment("north", LARGE_IMPORT)]);
         if should_restart {
-            site.gateway = Gateway::new(
-                SiteId::from_name("north"),
-                site.cluster.bundle.clone(),
-                [2; 32],
-            );
-            site.connect_feeds();
+            site.restart_gateway();
         }
         site.measure_recovery_ms(|_| {})
     });
     assert!(
         outage_ms <= restart_ms * 3 / 2,
-        "known bug long-outage-multiplies-snapshots: {outage_ms} ms, and {restart_ms} ms with a restart"
+        "{outage_ms} ms, and {restart_ms} ms with a restart"
     );
 }

@@ -1,0 +1,63 @@
+# Downloading grants in verified chunks
+
+## Problem
+
+Three open bugs had one cause: a gateway needed all grants of a version before it served any, and got them in frames of any size.
+
+| Bug | Why |
+|---|---|
+| [An import of 10,000 robots ended a site's leases for 17 s](bugs/large-import-ends-site-leases.md) behind 2 Mbit/s | Seven replicas each sent 0.6 MB. |
+| [A long outage multiplied snapshots](bugs/long-outage-multiplies-snapshots.md) | A slow source looks like a slow uplink until its snapshot ends, so three arrived at once. |
+| [False updates or one huge frame filled an uplink](bugs/false-updates-fill-uplink.md) | A correct replica sent equally large frames, so none could be refused. |
+
+The roofline rules out every design that only removes copies. One copy for each of two gateways takes 4.6 s, and the key hashes alone
+2.6 s, against the 0.75 s that a lease has left at its renewal.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| [Shards](../experiments/sharded-updates/README.md) | Built earlier and undone: 0.8 to 2.3 s without a lease, and one late shard started a loop. |
+| Attest the old header while a version only adds grants | Not built. It changes R1, and the next revocation ends it. |
+| Push the hashes of the new subtrees in the update | Not built. It saves a round trip, but a second import or a revocation inside such a subtree needs a request anyway. |
+| A table of page hashes, and pages on request | Not built. A page can change between the two answers, so a busy site might never converge. |
+| **A prefix of the indexes, with the hashes of the rest** | Each chunk is checked against one certified header, whichever replica and version the previous one came from. |
+
+A chunk ends with a whole grant and its right siblings. My first draft ended it at any index, but an absent leaf does not fix the
+depth of a proof, so a liar could have declared present grants absent.
+
+The registry allocates the lowest free index, so running robots are in the prefix and imported ones after it. The gateway serves a
+version as soon as it has no outdated leaf. A later large change can shorten the prefix again. The request therefore names three ranges
+with a version each; with two, the part that was already downloaded would be repeated.
+
+The attester answers, from its own copy of each site. The ledger is busiest during an import, and can wait for its disk. The copy costs about
+170 bytes for each robot, and replaces the retained updates, which already duplicated every site of up to 4,096 robots.
+
+## Pacing
+
+One chunk is in flight, and its size follows the last one's delay. That bounds the queue without an estimate of the capacity. It also solves the
+choice between a slow source and a slow uplink, which [undid an earlier fix](bugs/slow-replica-prolongs-uplink-outage.md): asking another
+source now wastes one chunk. Sources are compared by the indexes that they cover in a second, because bytes can be padded.
+
+My first timeout was the round trip plus twice the last transfer time. Without UDP the first answer is the only round trip, so the transfer
+seemed to take no time, chunks grew fourfold, and every request timed out: 16.6 s for 7.4 s of grants. It now scales the last whole answer.
+
+## Results
+
+A restarted gateway of 4,000 robots, in virtual time, without the bytes of attestations:
+
+| Uplink | The grants' bytes | Until leases |
+|--:|--:|--:|
+| 0.25 Mbit/s | 7.39 s | 7.72 s |
+| 0.5 Mbit/s | 3.69 s | 3.74 s |
+| 2 Mbit/s | 0.92 s | 0.98 s |
+
+With real processes, two gateways behind 2 Mbit/s and router queues of 50 and 250 ms, an import of 10,000 robots and a revocation of one of them
+slowed none of four agents (one run each). The site received 2.2 MB in 20 s, of which the idle feeds are about 1 MB.
+
+## Limits
+
+- Running robots wait for every changed grant below the highest index in use. That includes a change of most robots' zones, and an import into
+  the indexes of retired robots. For two gateways behind 2 Mbit/s, each 1,000 such grants take 0.5 s. Sending only the changed fields would shorten the first case.
+- An update over 4 KiB costs a round trip to the nearest replica, and its removal notices wait for the certificate.
+- A replica that has restarted since the gateway's version sends every grant.
