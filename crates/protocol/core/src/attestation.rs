@@ -129,6 +129,33 @@ impl Attestation {
             extension: None,
         })
     }
+
+    /// Replaces the chain's anchor with the one that `value` hashes to, and does [`Self::verify`]. So
+    /// the signature also verifies `value`, which extends the result unless it is the anchor itself.
+    pub fn verify_with_chain_value(
+        &mut self,
+        bundle: &TrustBundle,
+        header_hash: Digest,
+        value: Option<ChainExtension>,
+    ) -> Result<VerifiedAttestation, VerifyError> {
+        let (replica, expiry) = (self.replica, self.expiry);
+        let Some((chain, value)) = self.chain.as_mut().zip(value) else {
+            return self.verify(bundle, header_hash);
+        };
+        if value.index > chain.length.min(CHAIN_LENGTH_MAX) {
+            return Err(VerifyError::ChainIndexOutOfRange {
+                replica,
+                index: value.index,
+                length: chain.length,
+            });
+        }
+        let statement = AttestationStatement::new(bundle, replica, header_hash, expiry);
+        chain.anchor = statement.compute_chain_id().hash_to_index(value, 0);
+        Ok(VerifiedAttestation {
+            extension: Some(value).filter(|value| value.index > 0),
+            ..self.verify(bundle, header_hash)?
+        })
+    }
 }
 
 /// A verified statement and the latest verified value of its chain.

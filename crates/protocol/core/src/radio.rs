@@ -8,13 +8,14 @@
 //!
 //! No reply is authenticated. A robot trusts only the signatures and chain values in them.
 
+mod attestations;
 mod document;
 mod fragment;
 mod update;
 
 use alloc::vec::Vec;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 
 pub use self::document::{DocumentQuery, Download, DownloadProgress};
 pub use self::fragment::{
@@ -22,10 +23,11 @@ pub use self::fragment::{
     ObjectSizeError, Selection, encode_fragments,
 };
 pub use self::update::{
-    AttestationTag, HEADER_COUNT_MAX, HeaderEntry, LeaseUpdate, Membership, SiteChange,
+    AttestationTag, HEADER_COUNT_MAX, HeaderEntry, LeaseUpdate, Membership, OwnGrant, SiteChange,
     decode_lease_object, encode_contact_grants, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
+use crate::session::compact::{read_list, read_number, write_list, write_number};
 use crate::{
     ChainExtension, DatagramType, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce,
     WallTime,
@@ -33,6 +35,8 @@ use crate::{
 
 /// The largest UDP payload in bytes, which fits the IPv6 minimum MTU.
 pub const DATAGRAM_SIZE_MAX: usize = 1200;
+/// The largest [`Summary::last_fragment`]. With the chain values of 16 replicas it fits a delivery.
+pub const INLINE_FRAGMENT_SIZE_MAX: usize = 760;
 /// The IP traffic class of all datagrams: DSCP CS5, for signalling. RFC 8325 maps it to the video
 /// access category of Wi-Fi, so that a renewal does not queue behind a map download.
 pub const IP_TRAFFIC_CLASS: u32 = 40 << 2;
@@ -146,8 +150,31 @@ pub struct Summary {
     pub fragment_count: u8,
     /// The certificate's expiry with `links` applied, or zero if the object is not a lease update.
     pub expiry: WallTime,
-    /// The newest released value of each chain in the certificate.
+    /// The newest released value of each chain in the certificate. A chain that the update adds has its
+    /// anchor here, with index 0, until it has a value.
+    #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub links: Vec<(ReplicaId, ChainExtension)>,
+    /// The payload of the last fragment of a lease update in a session, if it is selected and has at most
+    /// [`INLINE_FRAGMENT_SIZE_MAX`] bytes. It then needs no frame of its own.
+    #[borsh(serialize_with = "write_bytes", deserialize_with = "read_bytes")]
+    pub last_fragment: Vec<u8>,
+}
+
+fn write_bytes(bytes: &[u8], writer: &mut impl io::Write) -> io::Result<()> {
+    write_number(bytes.len() as u64, writer)?;
+    writer.write_all(bytes)
+}
+
+fn read_bytes(reader: &mut impl io::Read) -> io::Result<Vec<u8>> {
+    let size = read_number(reader)?;
+    if size > INLINE_FRAGMENT_SIZE_MAX as u64 {
+        return Err(codec::create_data_error(format_args!(
+            "inline fragment has {size} bytes, the limit is {INLINE_FRAGMENT_SIZE_MAX}"
+        )));
+    }
+    let mut bytes = alloc::vec![0; size as usize];
+    reader.read_exact(&mut bytes)?;
+    Ok(bytes)
 }
 
 /// Says why a request was not served.

@@ -4,7 +4,7 @@
 //! A session tells a gateway which robot sent a datagram. It gives the robot no reason to trust the
 //! gateway: every grant and key proof in a [`SessionReply`] is verified like one from a stranger.
 
-mod compact;
+pub(crate) mod compact;
 mod delivery;
 mod envelope;
 mod forwarding;

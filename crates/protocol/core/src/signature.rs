@@ -165,6 +165,9 @@ pub trait Statement: BorshSerialize {
 pub struct Signature(Arc<[u8]>);
 
 impl Signature {
+    /// The size in bytes of the largest suite's signatures.
+    pub const SIZE_MAX: usize = SignatureSuite::MlDsa65.get_signature_size();
+
     /// Wraps `bytes`. Verification checks their size.
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(bytes.into())

@@ -38,6 +38,20 @@ pub enum Selection {
     },
 }
 
+impl Selection {
+    /// Returns the selected fragments of the object with `object_id`.
+    pub fn get_mask(self, object_id: ObjectId) -> FragmentMask {
+        match self {
+            Self::All => FragmentMask::MAX,
+            Self::Missing {
+                object_id: selected_id,
+                mask,
+            } if selected_id == object_id => mask,
+            Self::Missing { .. } | Self::Nothing => 0,
+        }
+    }
+}
+
 /// A part of an object. Decoding guarantees the relations between the fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fragment {
@@ -105,14 +119,7 @@ pub fn encode_fragments(
         return Err(ObjectSizeError(object.len()));
     }
     let count = object.len().div_ceil(FRAGMENT_PAYLOAD_SIZE) as u8;
-    let mask = match selection {
-        Selection::All => FragmentMask::MAX,
-        Selection::Missing {
-            object_id: selected_id,
-            mask,
-        } if selected_id == object_id => mask,
-        Selection::Missing { .. } | Selection::Nothing => 0,
-    };
+    let mask = selection.get_mask(object_id);
     for (index, payload) in (0..count).zip(object.chunks(FRAGMENT_PAYLOAD_SIZE)) {
         if mask >> index & 1 == 1 {
             encode_into(

@@ -2,12 +2,14 @@
 
 use alloc::vec::Vec;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshSerialize, io};
 use smallvec::SmallVec;
 
+use super::attestations::{read_attestations, write_attestations};
 use crate::bundle::REPLICA_COUNT_MAX;
-use crate::codec::{self, DecodeError, encode_into, read_bounded_vec};
+use crate::codec::{self, DecodeError, read_bounded_vec};
 use crate::session::CONTACT_GRANT_COUNT_MAX;
+use crate::session::compact::{read_list, read_version, write_list, write_version};
 use crate::{
     Attestation, AttestationStatement, Digest, Grant, GrantIndex, MerkleProof, RemovalSet,
     SiteHeader, SitePolicy, SiteVersion,
@@ -36,8 +38,11 @@ impl AttestationTag {
 /// [`Summary`](super::Summary), so that a retransmission delivers the newest ones.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LeaseUpdate {
-    /// The certificate's attestations that the query does not list.
-    #[borsh(deserialize_with = "read_bounded_vec::<_, _, REPLICA_COUNT_MAX>")]
+    /// The certificate's attestations that the query does not list, without their anchors.
+    #[borsh(
+        serialize_with = "write_attestations",
+        deserialize_with = "read_attestations"
+    )]
     pub attestations: Vec<Attestation>,
     /// Present if the certificate's version differs from the query's.
     pub site_change: Option<SiteChange>,
@@ -46,13 +51,65 @@ pub struct LeaseUpdate {
 /// Consecutive headers that end with the certified one, and the robot's grant under it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SiteChange {
-    /// The `previous_hash` of the first header.
-    pub previous_hash: Digest,
-    /// The headers, oldest first. The last has version `membership.site_version`.
+    /// The version of the last header.
+    #[borsh(serialize_with = "write_version", deserialize_with = "read_version")]
+    pub site_version: SiteVersion,
+    /// The headers, oldest first.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, HEADER_COUNT_MAX>")]
     pub headers: Vec<HeaderEntry>,
     /// The robot's grant in the last header.
-    pub membership: Membership,
+    pub own_grant: OwnGrant,
+}
+
+/// What a robot needs, besides the headers, to prove its grant in the last of them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OwnGrant {
+    /// Needs nothing that the robot holds.
+    Complete {
+        /// The `previous_hash` of the first header.
+        previous_hash: Digest,
+        /// The grant.
+        grant: Grant,
+        /// Its proof.
+        proof: MerkleProof,
+    },
+    /// The headers follow the robot's, and its grant and the length of its proof are unchanged. The
+    /// list has the proof's new siblings with their levels: one at most for each changed grant.
+    Unchanged(
+        #[borsh(serialize_with = "write_list", deserialize_with = "read_list")] Vec<(u8, Digest)>,
+    ),
+}
+
+impl SiteChange {
+    /// Returns the `previous_hash` of the first header, and the robot's grant in the last. `held` has
+    /// the robot's header hash and grant. Returns `None` if the change needs others.
+    pub fn resolve_own_grant(
+        &self,
+        held: Option<(Digest, &Membership)>,
+    ) -> Option<(Digest, Membership)> {
+        let (previous_hash, grant, proof) = match &self.own_grant {
+            OwnGrant::Complete {
+                previous_hash,
+                grant,
+                proof,
+            } => (*previous_hash, grant, proof.clone()),
+            OwnGrant::Unchanged(siblings) => {
+                let held_version = self.site_version.0.checked_sub(self.headers.len() as u64)?;
+                let (hash, held) = held.filter(|(_, held)| held.site_version.0 == held_version)?;
+                let mut proof = held.proof.clone();
+                for &(level, sibling) in siblings {
+                    *proof.siblings.get_mut(usize::from(level))? = sibling;
+                }
+                (hash, &held.grant, proof)
+            }
+        };
+        let membership = Membership {
+            site_version: self.site_version,
+            grant: grant.clone(),
+            proof,
+        };
+        Some((previous_hash, membership))
+    }
 }
 
 /// The fields of a [`SiteHeader`] that do not follow from the header before it.
@@ -137,11 +194,12 @@ fn find_shared_siblings(earlier: &[Membership], index: GrantIndex) -> &[Digest] 
         .unwrap_or_default()
 }
 
-/// Appends the encoding of a [`LeaseUpdate`] to `output` without cloning its parts. Appends nothing
-/// if the update is empty.
+/// Appends the encoding of a [`LeaseUpdate`] to `output` without cloning its large parts. Appends
+/// nothing if the update is empty.
 ///
 /// `site_change` holds consecutive headers, oldest first, and the robot's grant and proof under the
-/// last. The oldest headers are omitted if there are too many.
+/// last. The oldest headers are omitted if there are too many. `held` is that grant in the robot's
+/// version, if the update may depend on it.
 pub fn encode_lease_update<'a>(
     attestations: impl IntoIterator<Item = &'a Attestation>,
     site_change: Option<(
@@ -149,6 +207,7 @@ pub fn encode_lease_update<'a>(
         &Grant,
         &MerkleProof,
     )>,
+    held: Option<&Membership>,
     output: &mut Vec<u8>,
 ) {
     let attestations: SmallVec<[_; REPLICA_COUNT_MAX]> = attestations.into_iter().collect();
@@ -166,7 +225,7 @@ pub fn encode_lease_update<'a>(
             }
             included.push(header);
         }
-        let previous_hash = &included.last()?.previous_hash;
+        let own_grant = create_own_grant(included.last()?, grant, proof, held);
         let mut policy = SitePolicy::default();
         let entries = Vec::from_iter(included.iter().rev().map(|header| {
             let is_new = core::mem::replace(&mut policy, header.policy) != header.policy;
@@ -176,9 +235,43 @@ pub fn encode_lease_update<'a>(
                 is_new.then_some(policy),
             )
         }));
-        Some((previous_hash, entries, (newest.version, grant, proof)))
+        Some((newest.version, (entries, own_grant)))
     });
-    if !attestations.is_empty() || site_change.is_some() {
-        encode_into(&(attestations.as_slice(), site_change), output);
+    if attestations.is_empty() && site_change.is_none() {
+        return;
     }
+    output.push(codec::FORMAT_VERSION);
+    let write_update = || -> io::Result<()> {
+        write_attestations(attestations, output)?;
+        site_change.is_some().serialize(output)?;
+        site_change.map_or(Ok(()), |(version, other_fields)| {
+            write_version(&version, output)?;
+            other_fields.serialize(output)
+        })
+    };
+    write_update().expect("verified attestations and proofs have an encoding");
+}
+
+fn create_own_grant(
+    first_header: &SiteHeader,
+    grant: &Grant,
+    proof: &MerkleProof,
+    held: Option<&Membership>,
+) -> OwnGrant {
+    let held = held.filter(|held| {
+        held.site_version.next() == first_header.version
+            && held.grant == *grant
+            && held.proof.siblings.len() == proof.siblings.len()
+    });
+    let Some(held) = held else {
+        return OwnGrant::Complete {
+            previous_hash: first_header.previous_hash,
+            grant: grant.clone(),
+            proof: proof.clone(),
+        };
+    };
+    let siblings = (0..).zip(proof.siblings.iter().copied());
+    let is_new =
+        |&(level, sibling): &(u8, Digest)| held.proof.siblings[usize::from(level)] != sibling;
+    OwnGrant::Unchanged(siblings.filter(is_new).collect())
 }

@@ -9,7 +9,7 @@ use crate::merkle::LEAF_COUNT_MAX;
 use crate::{GrantIndex, SiteVersion};
 
 /// Writes `value` in unsigned LEB128.
-pub(super) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
+pub(crate) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
     while value >= 0x80 {
         (value as u8 | 0x80).serialize(writer)?;
         value >>= 7;
@@ -18,7 +18,7 @@ pub(super) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::R
 }
 
 /// Reads unsigned LEB128, and accepts only the shortest encoding.
-pub(super) fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
+pub(crate) fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = u8::deserialize_reader(reader)?;
@@ -34,27 +34,27 @@ pub(super) fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
     Err(create_data_error("number is too large or not canonical"))
 }
 
-pub(super) fn write_version(version: &SiteVersion, writer: &mut impl io::Write) -> io::Result<()> {
+pub(crate) fn write_version(version: &SiteVersion, writer: &mut impl io::Write) -> io::Result<()> {
     write_number(version.0, writer)
 }
 
-pub(super) fn read_version(reader: &mut impl io::Read) -> io::Result<SiteVersion> {
+pub(crate) fn read_version(reader: &mut impl io::Read) -> io::Result<SiteVersion> {
     read_number(reader).map(SiteVersion)
 }
 
-pub(super) fn write_count(count: &u32, writer: &mut impl io::Write) -> io::Result<()> {
+pub(crate) fn write_count(count: &u32, writer: &mut impl io::Write) -> io::Result<()> {
     write_number((*count).into(), writer)
 }
 
-pub(super) fn read_count(reader: &mut impl io::Read) -> io::Result<u32> {
+pub(crate) fn read_count(reader: &mut impl io::Read) -> io::Result<u32> {
     u32::try_from(read_number(reader)?).map_err(create_data_error)
 }
 
-pub(super) fn write_index(index: &GrantIndex, writer: &mut impl io::Write) -> io::Result<()> {
+pub(crate) fn write_index(index: &GrantIndex, writer: &mut impl io::Write) -> io::Result<()> {
     write_number(index.0.into(), writer)
 }
 
-pub(super) fn read_index(reader: &mut impl io::Read) -> io::Result<GrantIndex> {
+pub(crate) fn read_index(reader: &mut impl io::Read) -> io::Result<GrantIndex> {
     let index = u32::try_from(read_number(reader)?).ok();
     index
         .filter(|&index| index < LEAF_COUNT_MAX)
@@ -62,7 +62,7 @@ pub(super) fn read_index(reader: &mut impl io::Read) -> io::Result<GrantIndex> {
         .ok_or_else(|| create_data_error("grant index is out of range"))
 }
 
-pub(super) fn write_indexes(indexes: &[GrantIndex], writer: &mut impl io::Write) -> io::Result<()> {
+pub(crate) fn write_indexes(indexes: &[GrantIndex], writer: &mut impl io::Write) -> io::Result<()> {
     write_number(indexes.len() as u64, writer)?;
     indexes
         .iter()
@@ -70,14 +70,14 @@ pub(super) fn write_indexes(indexes: &[GrantIndex], writer: &mut impl io::Write)
 }
 
 /// The datagram's size bounds the list.
-pub(super) fn read_indexes(reader: &mut impl io::Read) -> io::Result<Vec<GrantIndex>> {
+pub(crate) fn read_indexes(reader: &mut impl io::Read) -> io::Result<Vec<GrantIndex>> {
     (0..read_number(reader)?)
         .map(|_| read_index(reader))
         .collect()
 }
 
 /// Writes a list with a length of one byte.
-pub(super) fn write_list<W: io::Write>(
+pub(crate) fn write_list<W: io::Write>(
     elements: &[impl BorshSerialize],
     writer: &mut W,
 ) -> io::Result<()> {
@@ -89,20 +89,20 @@ pub(super) fn write_list<W: io::Write>(
         .try_for_each(|element| element.serialize(writer))
 }
 
-pub(super) fn read_list<R: io::Read, T: BorshDeserialize>(reader: &mut R) -> io::Result<Vec<T>> {
+pub(crate) fn read_list<R: io::Read, T: BorshDeserialize>(reader: &mut R) -> io::Result<Vec<T>> {
     let count = u8::deserialize_reader(reader)?;
     read_elements(reader, count.into())
 }
 
 /// Writes a field whose presence a flag states.
-pub(super) fn write_flagged(
+pub(crate) fn write_flagged(
     value: &Option<impl BorshSerialize>,
     writer: &mut impl io::Write,
 ) -> io::Result<()> {
     value.iter().try_for_each(|value| value.serialize(writer))
 }
 
-pub(super) fn read_flagged<T: BorshDeserialize>(
+pub(crate) fn read_flagged<T: BorshDeserialize>(
     is_present: bool,
     reader: &mut impl io::Read,
 ) -> io::Result<Option<T>> {

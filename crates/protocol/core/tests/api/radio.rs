@@ -132,6 +132,7 @@ fn lease_update_keeps_the_newest_headers() {
     encode_lease_update(
         &attestations,
         Some((headers.iter(), &grant, &proof)),
+        None,
         &mut object,
     );
 
@@ -140,13 +141,14 @@ fn lease_update_keeps_the_newest_headers() {
     let change = update.site_change.unwrap();
     let oldest = &headers[headers.len() - HEADER_COUNT_MAX];
     assert_eq!(change.headers.len(), HEADER_COUNT_MAX);
-    assert_eq!(change.previous_hash, oldest.previous_hash);
+    let (previous_hash, membership) = change.resolve_own_grant(None).unwrap();
+    assert_eq!(previous_hash, oldest.previous_hash);
     assert_eq!(change.headers[0].removals, oldest.removals);
     let new_policies = change.headers.iter().filter_map(|entry| entry.new_policy);
     assert_eq!(
         Vec::from_iter(new_policies),
         [oldest.policy, headers[600].policy]
     );
-    assert_eq!(change.membership.site_version, SiteVersion(600));
-    assert_eq!(change.membership.grant, grant);
+    assert_eq!(membership.site_version, SiteVersion(600));
+    assert_eq!(membership.grant, grant);
 }

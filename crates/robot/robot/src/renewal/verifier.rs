@@ -85,11 +85,11 @@ impl LeaseVerifier {
             .sum()
     }
 
-    /// Assembles the self-contained lease, unless the robot has none in its newest epoch.
     pub(super) fn get_site_policy(&self) -> Option<&qlease_core::SitePolicy> {
         Some(&self.lease.as_ref()?.header.policy)
     }
 
+    /// Assembles the self-contained lease, unless the robot has none in its newest epoch.
     pub(super) fn export_lease(&self) -> Option<Lease> {
         let lease = self
             .lease
@@ -134,7 +134,7 @@ impl LeaseVerifier {
         let held_version = self.lease.as_ref().map(|lease| lease.header.version);
         let site_change = update
             .site_change
-            .filter(|change| Some(change.membership.site_version) != held_version);
+            .filter(|change| Some(change.site_version) != held_version);
         let Some(site_change) = site_change else {
             return Ok((self.extend_lease(update.attestations, &object.links)?, None));
         };
@@ -188,12 +188,7 @@ impl LeaseVerifier {
         change: SiteChange,
         contact_grants: Vec<Membership>,
     ) -> Result<(SiteHeader, CertifiedChange), ObjectError> {
-        let SiteChange {
-            previous_hash,
-            mut headers,
-            membership,
-        } = change;
-        let version = membership.site_version;
+        let version = change.site_version;
         if let Some(lease) = self
             .lease
             .as_ref()
@@ -204,6 +199,12 @@ impl LeaseVerifier {
                 minimum: lease.header.version,
             });
         }
+        let held = self.lease.as_ref();
+        let held = held.map(|lease| (lease.certificate.get_header_hash(), &lease.membership));
+        let (previous_hash, membership) = change
+            .resolve_own_grant(held)
+            .ok_or(ObjectError::MissingHeader)?;
+        let mut headers = change.headers;
         let version_count = usize::try_from(version.next().0).unwrap_or(usize::MAX);
         check_entry_count(
             "headers",
@@ -220,10 +221,7 @@ impl LeaseVerifier {
             removals: first.removals.clone(),
             previous_hash,
         };
-        let held_hash = self
-            .lease
-            .as_ref()
-            .map(|lease| lease.certificate.get_header_hash());
+        let held_hash = held.map(|(hash, _)| hash);
         let mut first_new_index = (Some(previous_hash) == held_hash).then_some(0);
         for (index, entry) in (1..).zip(successors) {
             header = header.create_successor(entry.grant_root, entry.removals.clone());
@@ -292,23 +290,25 @@ fn certify_header(
             .iter()
             .all(|signed| signed.replica != held.signed.replica)
     });
+    let find_value = |signer| {
+        let mut links = links.iter();
+        links.find_map(|&(replica, value)| (replica == signer).then_some(value))
+    };
+    for held in attestations.iter_mut() {
+        if let Some(extension) = find_value(held.signed.replica) {
+            held.verified.apply_extension(extension)?;
+        }
+    }
     attestations.reserve_exact(additions.len());
-    for signed in additions {
-        let verified = signed.verify(bundle, header_hash)?;
+    for mut signed in additions {
+        let value = find_value(signed.replica);
+        let verified = signed.verify_with_chain_value(bundle, header_hash, value)?;
         let tag = AttestationTag::compute(verified.get_statement());
         attestations.push(HeldAttestation {
             signed,
             verified,
             tag,
         });
-    }
-    for held in attestations.iter_mut() {
-        let link = links
-            .iter()
-            .find(|(replica, _)| *replica == held.signed.replica);
-        if let Some(&(_, extension)) = link {
-            held.verified.apply_extension(extension)?;
-        }
     }
     let verified = attestations.iter().map(|held| &held.verified);
     Ok(VerifiedCertificate::from_attestations(

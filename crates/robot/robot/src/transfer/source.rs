@@ -210,6 +210,9 @@ impl Source {
             {
                 let assembly =
                     self.select_assembly(request, summary.object_id, summary.fragment_count)?;
+                if !summary.last_fragment.is_empty() {
+                    assembly.insert_fragment(summary.fragment_count - 1, summary.last_fragment);
+                }
                 assembly.insert_links(summary.links);
                 Some(complete(assembly))
             }

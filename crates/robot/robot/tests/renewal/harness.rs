@@ -158,6 +158,7 @@ impl Harness {
                     fragment_count: 1,
                     expiry: WallTime::ZERO,
                     links: Vec::new(),
+                    last_fragment: Vec::new(),
                 });
                 self.replies.push((
                     self.now + Duration::from_millis(2 * HOP_DELAY_MS),

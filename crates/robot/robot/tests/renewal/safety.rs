@@ -329,6 +329,7 @@ fn largest_removal_set_takes_memory_in_proportion_to_its_encoding() {
     encode_lease_update(
         [],
         Some((headers.iter(), &create_grant(0), &MerkleProof::default())),
+        None,
         &mut object,
     );
     harness.intercept_replies(|_, _| None);
@@ -341,6 +342,7 @@ fn largest_removal_set_takes_memory_in_proportion_to_its_encoding() {
         fragment_count,
         expiry: WallTime::ZERO,
         links: vec![],
+        last_fragment: vec![],
     };
     let summary = codec::encode(&GatewayMessage::Summary(summary));
 

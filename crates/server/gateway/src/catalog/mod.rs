@@ -22,7 +22,7 @@ use qlease_core::{
 pub(crate) use self::documents::Document;
 use self::documents::Documents;
 use self::epochs::EpochHistory;
-pub(crate) use self::offer::{Candidate, Offer, SignerSet};
+pub(crate) use self::offer::{Candidate, Offer, RELATIVE_OBJECT_FLAG, SignerSet};
 pub(crate) use self::site::{GrantChanges, Site, SiteTransition};
 pub(crate) use self::tree::{Boundary, PartialTree};
 

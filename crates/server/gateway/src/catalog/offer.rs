@@ -20,6 +20,10 @@ const EXPIRY_TOLERANCE: Duration = Duration::from_millis(100);
 /// An offer is stalled once its next chain value is this late: half of the renewal budget.
 const STALL_DELAY: Duration = Duration::from_millis(150);
 
+/// Set in the ID of an object that depends on the robot's proof in the version that it holds. The
+/// object of an offer has other bytes once the gateway has discarded that version.
+pub(crate) const RELATIVE_OBJECT_FLAG: ObjectId = 1 << 31;
+
 /// One replica's verified attestation with its latest extension.
 #[derive(Clone, Debug)]
 pub(crate) struct Candidate {
@@ -132,13 +136,14 @@ impl Offer {
     }
 
     pub(crate) fn compute_object_id(&self, signers: SignerSet) -> ObjectId {
-        ObjectId::from(self.generation) << u16::BITS | ObjectId::from(signers.0)
+        (ObjectId::from(self.generation) << u16::BITS | ObjectId::from(signers.0))
+            & !RELATIVE_OBJECT_FLAG
     }
 
     /// Inverts [`Self::compute_object_id`], or returns `None` for an ID that it cannot produce.
     pub(super) fn parse_object_id(&self, object_id: ObjectId) -> Option<SignerSet> {
         let signers = SignerSet(object_id as u16);
-        (self.compute_object_id(signers) == object_id
+        (self.compute_object_id(signers) == object_id & !RELATIVE_OBJECT_FLAG
             && self.candidates(signers).count() == self.quorum_size)
             .then_some(signers)
     }

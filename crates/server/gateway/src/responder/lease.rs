@@ -7,13 +7,13 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{
     HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, Summary, encode_lease_update,
 };
-use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
+use qlease_core::{ChainExtension, Grant, GrantIndex, MonotonicTime, SiteVersion};
 
 use super::grants::append_changed_grants;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use crate::Outbox;
-use crate::catalog::{Catalog, Offer, SignerSet, Site};
+use crate::catalog::{Catalog, Offer, RELATIVE_OBJECT_FLAG, SignerSet, Site};
 
 /// A robot whose certificate expires sooner than this has no time for a failover.
 const FAILOVER_MARGIN_MIN: Duration = Duration::from_millis(700);
@@ -87,17 +87,22 @@ pub(super) fn serve_lease(
         let versions = choose_header_versions(&catalog.site, offer, query.site_version);
         (catalog.site.headers(versions), *grant, proof)
     });
+    let held = proof.as_ref().and_then(|(grant, _)| {
+        catalog.prove_grant(catalog.find_offer_of_version(query.site_version?)?, grant)
+    });
     object.clear();
     encode_lease_update(
         missing.map(|candidate| &candidate.attestation),
         site_change,
+        held.as_ref(),
         object,
     );
     if let Some(held_version) = query.site_version {
         append_changed_grants(catalog, offer, held_version, contact_grants, object);
     }
 
-    let mut summary = reply.send_fragments(offer.compute_object_id(signers), object, outbox)?;
+    let object_id = offer.compute_object_id(signers) | held.map_or(0, |_| RELATIVE_OBJECT_FLAG);
+    let mut summary = reply.send_lease_fragments(object_id, object, outbox)?;
     summary.expiry = candidates
         .clone()
         .map(|candidate| candidate.expiry)
@@ -113,10 +118,14 @@ pub(super) fn serve_lease(
         return Ok(summary);
     }
     summary.links.reserve_exact(REPLICA_COUNT_MAX);
-    summary.links.extend(
-        candidates
-            .filter_map(|candidate| Some((candidate.attestation.replica, candidate.extension?))),
-    );
+    summary.links.extend(candidates.filter_map(|candidate| {
+        let value = candidate.extension.or_else(|| {
+            let preimage = candidate.attestation.chain?.anchor;
+            let is_added = !query.attestations.contains(&candidate.tag);
+            is_added.then_some(ChainExtension { index: 0, preimage })
+        });
+        Some((candidate.attestation.replica, value?))
+    }));
     Ok(summary)
 }
 

@@ -4,7 +4,8 @@ use borsh::BorshSerialize;
 use qlease_core::WallTime;
 use qlease_core::codec::encode_into;
 use qlease_core::radio::{
-    GatewayMessage, ObjectId, Refusal, RefusalReason, Selection, Summary, encode_fragments,
+    FRAGMENT_PAYLOAD_SIZE, FragmentMask, GatewayMessage, INLINE_FRAGMENT_SIZE_MAX, ObjectId,
+    Refusal, RefusalReason, Selection, Summary, encode_fragments,
 };
 
 use super::sources::SourceKey;
@@ -33,8 +34,33 @@ impl Reply {
         Ok(())
     }
 
+    /// Does [`Self::send_fragments`]. In a session, a short last fragment is in the summary instead.
+    pub(super) fn send_lease_fragments(
+        self,
+        object_id: ObjectId,
+        object: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<Summary, RefusalReason> {
+        let last_index = object.len() / FRAGMENT_PAYLOAD_SIZE;
+        let last_fragment = &object[last_index * FRAGMENT_PAYLOAD_SIZE..];
+        let last_bit = FragmentMask::unbounded_shl(1, last_index as u32);
+        let mask = self.selection.get_mask(object_id);
+        if !matches!(self.source, SourceKey::Session(..))
+            || !(1..=INLINE_FRAGMENT_SIZE_MAX).contains(&last_fragment.len())
+            || mask & last_bit == 0
+        {
+            return self.send_fragments(object_id, object, outbox);
+        }
+        let mask = mask & !last_bit;
+        let selection = Selection::Missing { object_id, mask };
+        Ok(Summary {
+            last_fragment: last_fragment.to_vec(),
+            ..Self { selection, ..self }.send_fragments(object_id, object, outbox)?
+        })
+    }
+
     /// Sends the selected fragments of `object`, and returns a summary without expiry and links.
-    pub(super) fn send_fragments(
+    fn send_fragments(
         self,
         object_id: ObjectId,
         object: &[u8],
@@ -57,6 +83,7 @@ impl Reply {
             fragment_count,
             expiry: WallTime::ZERO,
             links: Vec::new(),
+            last_fragment: Vec::new(),
         })
     }
 

@@ -52,6 +52,7 @@ pub(crate) struct Response {
 
 /// What the scripted robot has verified.
 pub(crate) struct TestRobot {
+    membership: Option<qlease_core::radio::Membership>,
     pub(crate) query: LeaseQuery,
     attestations: Vec<VerifiedAttestation>,
 }
@@ -65,6 +66,7 @@ impl TestRobot {
             attestations: Vec::new(),
         };
         Self {
+            membership: None,
             query,
             attestations: Vec::new(),
         }
@@ -340,22 +342,35 @@ impl Harness {
         };
         let (bundle, header) = (&self.cluster.bundle, self.get_header());
         if let Some(change) = &update.site_change {
+            let held = robot
+                .membership
+                .as_ref()
+                .map(|held| (header.previous_hash, held));
+            let (_, membership) = change.resolve_own_grant(held).unwrap();
             header
-                .verify_grant(&change.membership.grant, &change.membership.proof)
+                .verify_grant(&membership.grant, &membership.proof)
                 .unwrap();
-            assert_eq!(change.membership.grant.robot, robot.query.robot);
-            robot.query.site_version = Some(change.membership.site_version);
+            assert_eq!(membership.grant.robot, robot.query.robot);
+            robot.query.site_version = Some(membership.site_version);
+            robot.membership = Some(membership);
             robot.attestations.clear();
         }
         for attestation in &update.attestations {
             robot
                 .attestations
                 .retain(|held| held.get_statement().replica != attestation.replica);
-            robot
-                .attestations
-                .push(attestation.verify(bundle, header.compute_hash()).unwrap());
+            let link = summary
+                .links
+                .iter()
+                .find(|link| link.0 == attestation.replica);
+            let value = link.map(|link| link.1);
+            let verified =
+                attestation
+                    .clone()
+                    .verify_with_chain_value(bundle, header.compute_hash(), value);
+            robot.attestations.push(verified.unwrap());
         }
-        for (replica, extension) in summary.links {
+        for (replica, extension) in summary.links.into_iter().filter(|link| link.1.index > 0) {
             let held = robot
                 .attestations
                 .iter_mut()
