@@ -385,7 +385,10 @@ impl Generator {
         match item {
             DeliveryItem::Summary(summary) if summary.request_id == RENEWAL_REQUEST_ID => {
                 if let Some(due_time) = robot.due_time.take()
-                    && robot.fragment_count == summary.fragment_count
+                    && robot
+                        .fragment_count
+                        .saturating_add((!summary.last_fragment.is_empty()).into())
+                        == summary.fragment_count
                 {
                     let issue_time = summary.expiry - Timing::default().get_lease_duration();
                     self.measurement

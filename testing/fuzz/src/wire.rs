@@ -38,6 +38,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<qlease_core::zone_names::ZoneTable>(input)
         | check_round_trip::<qlease_core::GrantTable>(input)
         | check_round_trip::<LeaseUpdate>(input)
+        | check_round_trip::<(u8, qlease_core::radio::MulticastAttestation)>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)
         | check_round_trip::<(u8, Hello)>(input)

@@ -38,6 +38,12 @@ pub struct GatewayConfig {
     /// The addresses at which this gateway reaches the site's others, to forward robots' syncs. They may
     /// include its own. The default is the site's published addresses.
     pub forwarding_addresses: Option<Vec<HostAddress>>,
+    /// Where to multicast each certificate, so that an access point sends it once and not to each robot.
+    /// That saves about half of the airtime of an incident. It is off because WLANs often filter multicast
+    /// or convert it to unicast, and because it costs each access point up to 12% of its channel. Set it,
+    /// also in the agents, with over 600 robots on one access point. It does nothing with a suite of
+    /// ML-DSA alone. See `journal/certificate-multicast.md`.
+    pub multicast_group: Option<crate::MulticastGroup>,
     /// How robots' datagrams are received and sent.
     #[serde(default)]
     pub udp: UdpConfig,

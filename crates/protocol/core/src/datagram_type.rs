@@ -29,6 +29,8 @@ pub enum DatagramType {
     Refusal = 0x42,
     /// A [`CookieReply`](crate::radio::CookieReply).
     Cookie = 0x43,
+    /// A [`MulticastAttestation`](crate::radio::MulticastAttestation).
+    MulticastAttestation = 0x44,
     /// A [`SessionReply`](crate::session::SessionReply).
     SessionReply = 0x45,
     /// A [`LookupResult`](crate::discovery::LookupResult).

@@ -11,6 +11,7 @@
 mod attestations;
 mod document;
 mod fragment;
+mod multicast;
 mod update;
 
 use alloc::vec::Vec;
@@ -22,6 +23,7 @@ pub use self::fragment::{
     FRAGMENT_COUNT_MAX, FRAGMENT_PAYLOAD_SIZE, Fragment, FragmentMask, OBJECT_SIZE_MAX, ObjectId,
     ObjectSizeError, Selection, encode_fragments,
 };
+pub use self::multicast::MulticastAttestation;
 pub use self::update::{
     AttestationTag, HEADER_COUNT_MAX, HeaderEntry, LeaseUpdate, Membership, OwnGrant, SiteChange,
     decode_lease_object, encode_contact_grants, encode_lease_update,

@@ -75,6 +75,7 @@ impl Deployment {
                     ),
                     monitoring_tls: self.monitoring_tls.clone(),
                     forwarding_addresses: None,
+                    multicast_group: None,
                     udp: UdpConfig::default(),
                 };
                 let path = directory.join(&gateway.host.0).join("gateway.toml");

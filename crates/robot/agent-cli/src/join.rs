@@ -216,6 +216,7 @@ fn create_config(
             state_directory: state_directory.into(),
             observe_only: arguments.observe_only,
             conservative_speed_max_m_s: None,
+            multicast_group: None,
             detections: Default::default(),
             robot: Default::default(),
         }

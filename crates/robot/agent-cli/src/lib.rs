@@ -161,6 +161,7 @@ fn create_directory(arguments: InitArguments) -> anyhow::Result<PathBuf> {
         state_directory: arguments.state_directory,
         observe_only: arguments.observe_only,
         conservative_speed_max_m_s: None,
+        multicast_group: None,
         detections: Default::default(),
         robot: Default::default(),
     };

@@ -38,6 +38,10 @@ pub struct AgentConfig {
     /// [`Self::get_conservative_speed_max_m_s`] for the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conservative_speed_max_m_s: Option<f64>,
+    /// The gateways' [`multicast_group`](qlease_config::GatewayConfig::multicast_group), which says what
+    /// it gains and when to set it. A change needs a restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub multicast_group: Option<qlease_config::MulticastGroup>,
     /// The settings of the robot core.
     #[serde(default)]
     pub robot: RobotSettings,

@@ -22,6 +22,7 @@ mod discovery;
 mod fixed_port;
 mod gateways;
 mod join;
+mod multicast;
 mod probe;
 pub mod protocol;
 mod request_socket;
@@ -38,6 +39,7 @@ pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
 pub use detections::match_detections;
 pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
 pub use join::{JoinState, is_join_finished, send_join_request, store_join_request};
+pub use multicast::{join_multicast_group, open_multicast_socket};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};
 pub use qlease_detection::{
     DETECTION_COUNT_MAX, Detection, DetectionSettings, ObjectClass, OwnPose,

@@ -211,6 +211,7 @@ mod tests {
             state_directory: Default::default(),
             observe_only: false,
             conservative_speed_max_m_s: None,
+            multicast_group: None,
             detections: Default::default(),
             robot: Default::default(),
         };

@@ -5,6 +5,7 @@
 //! two renewals that transfer is optional: it takes chain values, but downloads no certificate.
 
 pub(crate) mod clock;
+mod multicast;
 mod schedule;
 mod verifier;
 
@@ -116,6 +117,10 @@ impl RenewalClient {
 
     pub(crate) fn get_site_policy(&self) -> Option<&qlease_core::SitePolicy> {
         self.verifier.get_site_policy()
+    }
+
+    pub(crate) fn handle_multicast(&mut self, datagram: &[u8]) {
+        self.verifier.handle_multicast(datagram);
     }
 
     pub(crate) fn export_lease(&self) -> Option<Lease> {
@@ -340,6 +345,9 @@ impl RenewalClient {
             .iter()
             .position(is_lease_transfer)
             .unwrap_or_else(|| {
+                if self.schedule.get_lease_due_time() <= now {
+                    self.verifier.verify_multicast_attestations();
+                }
                 let query = Query::Lease(self.verifier.create_query());
                 self.start_transfer(now, query).is_optional = true;
                 self.transfers.len() - 1

@@ -211,6 +211,11 @@ impl Robot {
         result
     }
 
+    /// Handles a datagram from the gateways' multicast group, which may shorten the next renewal's download.
+    pub fn handle_multicast(&mut self, datagram: &[u8]) {
+        self.renewal.handle_multicast(datagram);
+    }
+
     /// Does the work that is due at `now`. An early call does nothing.
     pub fn handle_timeout(&mut self, now: ClockReading) {
         let now = now.monotonic;

@@ -14,6 +14,7 @@ use qlease_registry::{Request, Response};
 
 use crate::catalog::{Catalog, Publication};
 use crate::fetch::{FetchInputs, QuorumFetch};
+use crate::multicast::MulticastSender;
 use crate::responder::Responder;
 use crate::status_table::StatusTable;
 use crate::subscriber::{FeedState, Subscriber};
@@ -30,6 +31,7 @@ pub struct Gateway {
     fetch: QuorumFetch,
     catalog: Catalog,
     responder: Responder,
+    multicast: Option<(SocketAddr, MulticastSender)>,
 }
 
 impl Gateway {
@@ -52,6 +54,7 @@ impl Gateway {
             catalog: Catalog::new(site, &bundle, seed),
             fetch: QuorumFetch::new(Arc::new(bundle.clone()), seed),
             subscriber: Subscriber::new(site, bundle, seed),
+            multicast: None,
             responder: Responder::new(seed, &UdpConfig::default(), status_table),
         }
     }
@@ -73,6 +76,11 @@ impl Gateway {
     pub fn set_forwarding_addresses(&mut self, addresses: impl IntoIterator<Item = SocketAddr>) {
         let targets = &self.responder.status_table.forwarding_targets;
         targets.set_addresses(addresses);
+    }
+
+    /// Sends the attestations of each new certificate to `group`, from [`Self::handle_timeout`].
+    pub fn set_multicast_group(&mut self, group: SocketAddr) {
+        self.multicast = Some((group, MulticastSender::default()));
     }
 
     /// Reports a new connection to `replica`.
@@ -156,6 +164,11 @@ impl Gateway {
         self.subscriber.handle_timeout(now);
         self.apply_publications(now);
         self.responder.handle_timeout(now, &self.catalog, outbox);
+        if let Some((group, sender)) = &mut self.multicast {
+            for datagram in sender.take_datagrams(now, &self.catalog) {
+                outbox.write_burst((*group).into(), |output| output.extend(datagram));
+            }
+        }
     }
 
     /// Returns the next message to send to a replica.
@@ -223,6 +236,7 @@ impl Gateway {
         let timeouts = [
             self.subscriber.poll_timeout(),
             self.responder.poll_timeout(&self.catalog),
+            (self.multicast.as_ref()).and_then(|(_, sender)| sender.poll_timeout(&self.catalog)),
         ];
         timeouts.into_iter().flatten().min()
     }

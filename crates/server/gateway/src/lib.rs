@@ -18,6 +18,7 @@ mod fetch;
 mod forwarder;
 mod gateway;
 mod join_table;
+mod multicast;
 mod outbox;
 mod pause_detector;
 mod reader_keys;

@@ -81,6 +81,7 @@ impl LocalCluster {
                     ),
                     state_directory: Some(self.layout.get_node_directory(node)),
                     forwarding_addresses: Some(site_addresses.map(Into::into).collect()),
+                    multicast_group: None,
                     udp: Default::default(),
                 };
                 self.write_with_overrides(node, &config, &self.spec.gateway_overrides)

@@ -59,6 +59,8 @@ pub struct Radio<T> {
 struct AccessPoint {
     config: RadioConfig,
     busy_until_us: u64,
+    /// The end of the last multicast frame after its beacon.
+    multicast_until_us: u64,
     /// Periods in which the stations get only a fraction of the channel's time.
     capacity_limits: Vec<(Range<u64>, f64)>,
 }
@@ -93,6 +95,7 @@ impl<T: Clone> Radio<T> {
         self.access_points.push(AccessPoint {
             config,
             busy_until_us: 0,
+            multicast_until_us: 0,
             capacity_limits: Vec::new(),
         });
         AccessPointId(self.access_points.len() - 1)
@@ -142,25 +145,17 @@ impl<T: Clone> Radio<T> {
         let access_point = &mut self.access_points[station.access_point.0];
         let config = access_point.config;
 
-        let queue_delay_us = access_point.busy_until_us.saturating_sub(now_us);
-        if queue_delay_us as f64 > config.queue_ms * 1e3 {
+        let Some(start_us) = access_point.find_start_time(now_us) else {
             self.queue_drop_count += 1;
             return Transmission::QueueFull;
-        }
-        let start_us = now_us + queue_delay_us;
+        };
         if station.is_roaming(start_us, &config, &mut self.random) {
             return Transmission::Roaming;
         }
-        let ip_bytes = (payload_length + UDP_IP_HEADER_BYTES) as u64;
-        let frame_us = config.frame_overhead_us + ip_bytes as f64 * 8.0 / config.capacity_mbit_s;
-        let limits = access_point.capacity_limits.iter();
-        let active_limits = limits.filter(|(period_us, _)| period_us.contains(&start_us));
-        let fraction: f64 = active_limits.map(|(_, fraction)| fraction).product();
-        let airtime_us = (frame_us / fraction).round() as u64;
-        self.used_airtime_us += airtime_us;
+        let frame_us = compute_frame_time_us(&config, config.capacity_mbit_s, payload_length);
+        let sent_at_us = access_point.occupy_channel(start_us, frame_us);
+        self.used_airtime_us += sent_at_us - start_us;
         self.own_airtime_us += frame_us.round() as u64;
-        let sent_at_us = start_us + airtime_us;
-        access_point.busy_until_us = sent_at_us;
         if station.sample_loss(&config, &mut self.random) {
             return Transmission::Lost;
         }
@@ -168,6 +163,42 @@ impl<T: Clone> Radio<T> {
             self.schedule_delivery(sent_at_us, &config, frame.clone());
         }
         self.schedule_delivery(sent_at_us, &config, frame);
+        Transmission::Scheduled
+    }
+
+    /// Sends a multicast datagram of `payload_length` bytes once from `access_point`, at its multicast
+    /// rate. Each of `receivers` that does not miss it gets its frame after the next beacon.
+    pub fn transmit_multicast(
+        &mut self,
+        now_us: u64,
+        access_point: AccessPointId,
+        payload_length: usize,
+        receivers: impl IntoIterator<Item = (StationId, T)>,
+    ) -> Transmission {
+        let access_point = &mut self.access_points[access_point.0];
+        let config = access_point.config;
+        let Some(start_us) = access_point.find_start_time(now_us) else {
+            self.queue_drop_count += 1;
+            return Transmission::QueueFull;
+        };
+        let rate_mbit_s = config.multicast_mbit_s.min(config.capacity_mbit_s);
+        let frame_us = compute_frame_time_us(&config, rate_mbit_s, payload_length);
+        let airtime_us = access_point.occupy_channel(start_us, frame_us) - start_us;
+        self.own_airtime_us += frame_us.round() as u64;
+        self.used_airtime_us += airtime_us;
+        let interval_us = (config.multicast_interval_ms * 1e3) as u64;
+        let beacon_us = start_us.next_multiple_of(interval_us.max(1));
+        let sent_at_us = beacon_us.max(access_point.multicast_until_us) + airtime_us;
+        access_point.multicast_until_us = sent_at_us;
+        for (station, frame) in receivers {
+            let (station, random) = (&mut self.stations[station.0], &mut self.random);
+            if !station.is_roaming(sent_at_us, &config, random)
+                && !station.sample_loss(&config, random)
+                && !random.random_bool(config.multicast_loss_percent / 100.0)
+            {
+                self.schedule_delivery(sent_at_us, &config, frame);
+            }
+        }
         Transmission::Scheduled
     }
 
@@ -215,6 +246,28 @@ impl<T: Clone> Radio<T> {
             .insert((arrival_us, self.next_sequence), frame);
         self.next_sequence += 1;
     }
+}
+
+impl AccessPoint {
+    /// Returns when a new frame gets the channel, or `None` if the queue is full.
+    fn find_start_time(&self, now_us: u64) -> Option<u64> {
+        let queue_delay_us = self.busy_until_us.saturating_sub(now_us);
+        (queue_delay_us as f64 <= self.config.queue_ms * 1e3).then_some(now_us + queue_delay_us)
+    }
+
+    /// Sends a frame from `start_us`, and returns its end.
+    fn occupy_channel(&mut self, start_us: u64, frame_us: f64) -> u64 {
+        let limits = self.capacity_limits.iter();
+        let active_limits = limits.filter(|(period_us, _)| period_us.contains(&start_us));
+        let fraction: f64 = active_limits.map(|(_, fraction)| fraction).product();
+        self.busy_until_us = start_us + (frame_us / fraction).round() as u64;
+        self.busy_until_us
+    }
+}
+
+/// Computes the airtime of a datagram on a channel without a capacity limit.
+fn compute_frame_time_us(config: &RadioConfig, rate_mbit_s: f64, payload_length: usize) -> f64 {
+    config.frame_overhead_us + (payload_length + UDP_IP_HEADER_BYTES) as f64 * 8.0 / rate_mbit_s
 }
 
 impl Station {

@@ -43,6 +43,12 @@ pub struct RadioConfig {
     pub roaming_gap_max_ms: f64,
     /// Time between the starts of a station's roaming gaps.
     pub roaming_interval_s: f64,
+    /// Bit rate of multicast frames, unless `capacity_mbit_s` is lower.
+    pub multicast_mbit_s: f64,
+    /// Share of multicast frames that each station misses besides `loss_percent`, because none is retried.
+    pub multicast_loss_percent: f64,
+    /// Time between the beacons for which an access point holds multicast frames.
+    pub multicast_interval_ms: f64,
 }
 
 impl RadioConfig {
@@ -73,6 +79,9 @@ impl RadioConfig {
         roaming_gap_ms: 50.0,
         roaming_gap_max_ms: 0.0,
         roaming_interval_s: 20.0,
+        multicast_mbit_s: 6.0,
+        multicast_loss_percent: 10.0,
+        multicast_interval_ms: 102.4,
     };
 
     pub(crate) fn validate_ranges(&self) -> Result<(), ConfigError> {
@@ -107,6 +116,21 @@ impl RadioConfig {
                 "roaming_interval_s",
                 self.roaming_interval_s,
                 0.001..=86_400.0,
+            ),
+            (
+                "multicast_mbit_s",
+                self.multicast_mbit_s,
+                CAPACITY_RANGE_MBIT_S,
+            ),
+            (
+                "multicast_loss_percent",
+                self.multicast_loss_percent,
+                PERCENT_RANGE,
+            ),
+            (
+                "multicast_interval_ms",
+                self.multicast_interval_ms,
+                DELAY_RANGE_MS,
             ),
             ("roaming_gap_ms", self.roaming_gap_ms, gap_range_ms.clone()),
             ("roaming_gap_max_ms", self.roaming_gap_max_ms, gap_range_ms),

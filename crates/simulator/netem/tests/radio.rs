@@ -142,3 +142,19 @@ fn capacity_limit_lengthens_frames_only_during_its_period() {
     });
     assert_eq!(totals_us, [100, 500, 600, 700]);
 }
+
+#[test]
+fn multicast_frame_is_slow_late_and_missed_independently() {
+    let mut radio = Radio::new(1);
+    let access_point = radio.add_access_point(RadioConfig::WAREHOUSE);
+    let receivers = Vec::from_iter((0..10_000).map(|_| (radio.add_station(access_point), ())));
+    radio.transmit_multicast(1, access_point, 722, receivers);
+    // 750 bytes at 6 Mbit/s, and the frame's overhead.
+    assert_eq!(radio.get_used_airtime_us(), 1100);
+    assert!(radio.poll_timeout() >= Some(102_400 + 1100));
+    let received_count = std::iter::from_fn(|| radio.poll_frame(u64::MAX)).count();
+    assert!(
+        (8800..9050).contains(&received_count),
+        "received_count is {received_count}"
+    );
+}

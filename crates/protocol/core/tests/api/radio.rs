@@ -152,3 +152,49 @@ fn lease_update_keeps_the_newest_headers() {
     assert_eq!(membership.site_version, SiteVersion(600));
     assert_eq!(membership.grant, grant);
 }
+
+#[test]
+fn certificate_of_the_default_suite_takes_three_fragments_and_its_chain_values_prove_the_anchors() {
+    let cluster =
+        TestCluster::with_suite(1, 7, Epoch(0), qlease_core::SignatureSuite::CLUSTER_DEFAULT);
+    let (bundle, header_hash) = (&cluster.bundle, Digest([1; 32]));
+    let (mut attestations, mut chains) = (Vec::new(), Vec::new());
+    for (replica, key) in bundle
+        .iter_replica_ids()
+        .zip(&cluster.attestation_keys)
+        .take(5)
+    {
+        let expiry = WallTime(u64::from(replica.0 / 3));
+        let mut statement =
+            qlease_core::AttestationStatement::new(bundle, replica, header_hash, expiry);
+        chains.push(statement.attach_chain([replica.0; 32], 25, 100));
+        attestations.push(statement.sign(key));
+    }
+    let mut object = Vec::new();
+    encode_lease_update(
+        &attestations,
+        None::<(std::iter::Empty<_>, _, _)>,
+        None,
+        &mut object,
+    );
+    assert_eq!(object.len(), 3 + 2 * 15 + 5 * (1 + 666));
+
+    let update: LeaseUpdate = decode(&object, OBJECT_SIZE_MAX).unwrap();
+    assert_eq!(encode(&update), object);
+    for (index, mut attestation) in update.attestations.into_iter().enumerate() {
+        let value = chains[index].get_extension(40).unwrap();
+        let later = qlease_core::ChainExtension { index: 41, ..value };
+        for invalid in [None, Some(later), chains[(index + 1) % 5].get_extension(40)] {
+            assert!(
+                attestation
+                    .verify_with_chain_value(bundle, header_hash, invalid)
+                    .is_err()
+            );
+        }
+        let verified = attestation
+            .verify_with_chain_value(bundle, header_hash, Some(value))
+            .unwrap();
+        assert_eq!(verified.get_expiry().0, attestation.expiry.0 + 1_000_000);
+        assert_eq!(attestation, attestations[index]);
+    }
+}

@@ -6,6 +6,7 @@ mod download;
 mod holder;
 mod limit_causes;
 mod motion;
+mod multicast;
 mod scans;
 mod server;
 mod setup;
@@ -156,6 +157,7 @@ async fn run_daemon(
     );
     tokio::select! {
         () = udp_task => {}
+        () = multicast::receive_attestations(&agent, config.multicast_group.map(Into::into)) => {}
         () = setup.follow_changes(watcher) => {}
         () = server.accept_clients(&agent) => {}
         () = writer.persist_state(&agent, shutdown) => {}

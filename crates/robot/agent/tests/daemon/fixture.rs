@@ -29,6 +29,7 @@ impl Fixture {
             state_directory: directory.path().to_owned(),
             observe_only: false,
             conservative_speed_max_m_s: None,
+            multicast_group: None,
             detections: Default::default(),
             robot: RobotSettings {
                 conservative_speed_m_s: 0.2,

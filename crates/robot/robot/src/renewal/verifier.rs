@@ -4,14 +4,15 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use qlease_core::radio::{
-    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, Membership, OBJECT_SIZE_MAX, SiteChange,
-    decode_lease_object,
+    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, Membership, MulticastAttestation,
+    OBJECT_SIZE_MAX, SiteChange, decode_lease_object,
 };
 use qlease_core::{
     Attestation, Certificate, CertificateEntry, Digest, EpochChange, Lease, RobotId, SiteHeader,
     SiteId, SiteVersion, TrustBundle, VerifiedAttestation, VerifiedCertificate, WallTime, codec,
 };
 
+use super::multicast::MulticastInbox;
 use crate::transfer::{ChainLinks, Object};
 use crate::view::CertifiedChange;
 use crate::{ObjectError, RobotConfig};
@@ -31,6 +32,25 @@ struct HeldAttestation {
     tag: AttestationTag,
 }
 
+impl HeldAttestation {
+    fn new(signed: Attestation, verified: VerifiedAttestation) -> Self {
+        let tag = AttestationTag::compute(verified.get_statement());
+        Self {
+            signed,
+            verified,
+            tag,
+        }
+    }
+
+    /// Returns whether this is an attestation of `header_hash` by `replica`.
+    fn is_for(&self, replica: qlease_core::ReplicaId, header_hash: Digest) -> bool {
+        (
+            self.signed.replica,
+            self.verified.get_statement().header_hash,
+        ) == (replica, header_hash)
+    }
+}
+
 /// Holds the robot's trust bundle and lease. A rejected input changes neither.
 #[derive(Debug)]
 pub(super) struct LeaseVerifier {
@@ -42,6 +62,10 @@ pub(super) struct LeaseVerifier {
     lease: Option<HeldLease>,
     /// At most one for each replica, all of the lease's header in the epoch of `bundle`.
     attestations: Vec<HeldAttestation>,
+    multicast_inbox: MulticastInbox,
+    /// Verified attestations of one header from `multicast_inbox`, at most one for each replica. In a
+    /// query and its update, each replaces the one in `attestations` of the same replica and header.
+    prefetched: Vec<HeldAttestation>,
 }
 
 impl LeaseVerifier {
@@ -53,7 +77,56 @@ impl LeaseVerifier {
             bundle: Arc::clone(&config.trust_bundle),
             lease: None,
             attestations: Vec::new(),
+            multicast_inbox: MulticastInbox::default(),
+            prefetched: Vec::new(),
         }
+    }
+
+    pub(super) fn handle_multicast(&mut self, datagram: &[u8]) {
+        let message = MulticastAttestation::decode(datagram);
+        if let Some(message) = message.filter(|message| message.site == self.site) {
+            self.multicast_inbox.insert_attestation(message);
+        }
+    }
+
+    /// Prepares the next query. It must not be called during a transfer, whose query lists the result.
+    pub(super) fn verify_multicast_attestations(&mut self) {
+        self.prefetched.clear();
+        let quorum_size = self.bundle.get_quorum_size();
+        let Some((header_hash, received)) = self.multicast_inbox.take_attestations(quorum_size)
+        else {
+            return;
+        };
+        for signed in received.into_iter().take(2 * quorum_size) {
+            let is_same = |held: &HeldAttestation| held.is_for(signed.replica, header_hash);
+            let is_as_new =
+                |held: &HeldAttestation| is_same(held) && held.signed.expiry >= signed.expiry;
+            if !self.prefetched.iter().any(is_same)
+                && !self.attestations.iter().any(is_as_new)
+                && let Ok(verified) = signed.verify(&self.bundle, header_hash)
+            {
+                self.prefetched.push(HeldAttestation::new(signed, verified));
+            }
+        }
+    }
+
+    /// Iterates over the attestations that an update may omit.
+    fn iter_attestations(&self) -> impl Iterator<Item = &HeldAttestation> {
+        let is_retained = |held: &&HeldAttestation| {
+            let statement = held.verified.get_statement();
+            let mut prefetched = self.prefetched.iter();
+            !prefetched.any(|newer| newer.is_for(statement.replica, statement.header_hash))
+        };
+        self.attestations
+            .iter()
+            .filter(is_retained)
+            .chain(&self.prefetched)
+    }
+
+    fn list_attestations(&self, header_hash: Digest) -> Vec<HeldAttestation> {
+        let is_match =
+            |held: &&HeldAttestation| held.verified.get_statement().header_hash == header_hash;
+        self.iter_attestations().filter(is_match).cloned().collect()
     }
 
     pub(super) fn get_bundle(&self) -> &Arc<TrustBundle> {
@@ -70,8 +143,7 @@ impl LeaseVerifier {
             site_version: self.lease.as_ref().map(|lease| lease.header.version),
             expiry,
             attestations: self
-                .attestations
-                .iter()
+                .iter_attestations()
                 .filter(is_reusable)
                 .map(|held| held.tag)
                 .collect(),
@@ -120,6 +192,7 @@ impl LeaseVerifier {
         change.verify(&self.bundle)?;
         self.bundle = Arc::new(change.next_bundle);
         self.attestations.clear();
+        self.prefetched.clear();
         Ok(())
     }
 
@@ -140,15 +213,17 @@ impl LeaseVerifier {
         };
         let (header, change) = self.link_headers(site_change, contact_grants)?;
         self.check_own_grant(&header, &change.membership)?;
-        let mut attestations = Vec::new();
+        let header_hash = header.compute_hash();
+        let mut attestations = self.list_attestations(header_hash);
         let certificate = certify_header(
             &self.bundle,
-            header.compute_hash(),
+            header_hash,
             &mut attestations,
             update.attestations,
             &object.links,
         )?;
         self.attestations = attestations;
+        self.prefetched.clear();
         let lease = HeldLease {
             certificate,
             membership: change.membership.clone(),
@@ -162,9 +237,10 @@ impl LeaseVerifier {
         additions: Vec<Attestation>,
         links: &ChainLinks,
     ) -> Result<&HeldLease, ObjectError> {
-        let lease = self.lease.as_mut().ok_or(ObjectError::MissingHeader)?;
+        let lease = self.lease.as_ref().ok_or(ObjectError::MissingHeader)?;
         let header_hash = lease.certificate.get_header_hash();
-        let mut attestations = self.attestations.clone();
+        let mut attestations = self.list_attestations(header_hash);
+        let lease = self.lease.as_mut().ok_or(ObjectError::MissingHeader)?;
         let certificate = certify_header(
             &self.bundle,
             header_hash,
@@ -177,6 +253,7 @@ impl LeaseVerifier {
             return Err(ObjectError::NotNewer);
         }
         self.attestations = attestations;
+        self.prefetched.clear();
         lease.certificate = certificate;
         Ok(lease)
     }
@@ -303,12 +380,7 @@ fn certify_header(
     for mut signed in additions {
         let value = find_value(signed.replica);
         let verified = signed.verify_with_chain_value(bundle, header_hash, value)?;
-        let tag = AttestationTag::compute(verified.get_statement());
-        attestations.push(HeldAttestation {
-            signed,
-            verified,
-            tag,
-        });
+        attestations.push(HeldAttestation::new(signed, verified));
     }
     let verified = attestations.iter().map(|held| &held.verified);
     Ok(VerifiedCertificate::from_attestations(
@@ -331,4 +403,55 @@ fn check_entry_count(
         });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::{Epoch, Signature, SignatureSuite, fixtures};
+    use qlease_fixtures::TestCluster;
+
+    use super::*;
+
+    #[test]
+    fn query_lists_only_multicast_attestations_that_verify() {
+        let cluster = TestCluster::with_suite(1, 7, Epoch(0), SignatureSuite::CLUSTER_DEFAULT);
+        let Lease {
+            grant, certificate, ..
+        } = cluster.create_lease(WallTime(1));
+        let (site, header_hash) = (certificate.header.site, certificate.header.compute_hash());
+        let config = RobotConfig {
+            robot_id: grant.robot,
+            site,
+            trust_bundle: Arc::new(cluster.bundle),
+            gateways: Vec::new(),
+            settings: Default::default(),
+        };
+        let mut verifier = LeaseVerifier::new(&config, None);
+        let send_attestation = |verifier: &mut LeaseVerifier, attestation| {
+            let message = MulticastAttestation {
+                site,
+                header_hash,
+                attestation,
+            };
+            verifier.handle_multicast(&message.encode().unwrap());
+        };
+        let forge_attestation = |byte: u8| Attestation {
+            signature: Signature::from_bytes(&[byte; 666]),
+            ..certificate.entries[usize::from(byte % 5)]
+                .attestation
+                .clone()
+        };
+        for (byte, entry) in (0..).zip(&certificate.entries[..4]) {
+            send_attestation(&mut verifier, entry.attestation.clone());
+            send_attestation(&mut verifier, forge_attestation(byte + 1));
+        }
+        verifier.verify_multicast_attestations();
+        assert_eq!(verifier.create_query().attestations.len(), 4);
+
+        fixtures::take_verification_count();
+        (0..=u8::MAX).for_each(|byte| send_attestation(&mut verifier, forge_attestation(byte)));
+        verifier.verify_multicast_attestations();
+        assert_eq!(verifier.create_query().attestations, []);
+        assert_eq!(fixtures::take_verification_count(), 10);
+    }
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use indexmap::IndexSet;
 use qlease_core::feed::SiteUpdate;
-use qlease_core::radio::{Membership, ObjectId};
+use qlease_core::radio::{LeaseQuery, Membership, ObjectId};
 use qlease_core::{
     ClockReading, Digest, Grant, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion,
     TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
@@ -28,6 +28,10 @@ pub(crate) use self::tree::{Boundary, PartialTree};
 
 /// How long a superseded offer or a time batch stays available for retransmissions.
 const RETENTION_DURATION: Duration = Duration::from_millis(1500);
+
+/// The most expiry that is given up for an offer that a robot has received by multicast. An access point
+/// holds multicast for its next beacon, so in an incident robots seldom have the newest version.
+const MULTICAST_LAG_MAX: Duration = Duration::from_millis(175);
 
 /// The most retained offers. Without chains, seven replicas cause 210 in the retention duration.
 const OFFER_COUNT_MAX: usize = 2048;
@@ -195,6 +199,23 @@ impl Catalog {
             monotonic: offer.refresh_time,
             wall: offer.expiry - self.timing.get_lease_duration(),
         })
+    }
+
+    /// Returns the freshest offer, which may have expired.
+    pub(crate) fn get_newest_offer(&self) -> Option<&Offer> {
+        self.current_offer.as_ref()
+    }
+
+    /// Finds a fresh offer after the version of `query` whose attestations the robot has from multicast.
+    pub(crate) fn find_multicast_offer(
+        &self,
+        now: MonotonicTime,
+        query: &LeaseQuery,
+    ) -> Option<&Offer> {
+        let expiry_min = self.current_offer.as_ref()?.expiry - MULTICAST_LAG_MAX;
+        self.iter_offers(now - MULTICAST_LAG_MAX)
+            .take_while(|offer| Some(offer.version) > query.site_version)
+            .find(|offer| offer.expiry >= expiry_min && offer.is_mostly_held(&query.attestations))
     }
 
     /// Finds the offer and signers that `object_id` names.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::radio::{AttestationTag, LeaseQuery, ObjectId};
+use qlease_core::radio::{AttestationTag, ObjectId};
 use qlease_core::{Attestation, ChainExtension, MonotonicTime, ReplicaId, SiteVersion, WallTime};
 use smallvec::SmallVec;
 
@@ -94,11 +94,11 @@ impl Offer {
         (Some(excess) >= step).then_some(age)
     }
 
-    /// Chooses the fresh quorum that costs the sender of `query` the fewest downloads.
-    pub(crate) fn choose_signers(&self, query: &LeaseQuery) -> SignerSet {
+    /// Chooses the fresh quorum that costs the holder of `held_tags` the fewest downloads.
+    pub(crate) fn choose_signers(&self, held_tags: &[AttestationTag]) -> SignerSet {
         let mut ranks = SmallVec::<[_; REPLICA_COUNT_MAX]>::new();
         for (index, candidate) in self.candidates.iter().enumerate() {
-            let is_held = query.attestations.contains(&candidate.tag);
+            let is_held = held_tags.contains(&candidate.tag);
             let rank = match (is_held, candidate.expiry >= self.expiry) {
                 (true, true) => Rank::Held,
                 (false, true) if candidate.is_stable => Rank::Stable(candidate.arrival_time),
@@ -115,6 +115,23 @@ impl Offer {
                 .map(|(_, index)| 1 << index)
                 .sum(),
         )
+    }
+
+    /// Returns the candidates in `held_tags`, if they are a quorum.
+    pub(crate) fn find_held_signers(&self, held_tags: &[AttestationTag]) -> Option<SignerSet> {
+        let indexed = self.candidates.iter().enumerate();
+        let held = indexed.filter(|(_, candidate)| held_tags.contains(&candidate.tag));
+        let bits: u16 = held.map(|(index, _)| 1 << index).sum();
+        (bits.count_ones() as usize >= self.quorum_size).then_some(SignerSet(bits))
+    }
+
+    /// Returns whether `held_tags` has most of the attestations of a quorum.
+    pub(super) fn is_mostly_held(&self, held_tags: &[AttestationTag]) -> bool {
+        let held = self
+            .candidates
+            .iter()
+            .filter(|own| held_tags.contains(&own.tag));
+        2 * held.count() > self.quorum_size
     }
 
     /// Iterates over the newest chain value of each candidate.

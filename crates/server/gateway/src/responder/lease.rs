@@ -74,7 +74,14 @@ pub(super) fn serve_lease(
     let (offer, signers) = grant
         .and_then(|grant| find_named_offer(now, catalog, reply.selection, grant))
         .filter(|(offer, _)| Some(offer.version) >= query.site_version)
-        .unwrap_or_else(|| (current, current.choose_signers(query)));
+        .unwrap_or_else(|| {
+            let offer = grant.and_then(|grant| {
+                let offer = catalog.find_multicast_offer(now, query)?;
+                catalog.prove_grant(offer, grant).map(|_| offer)
+            });
+            let offer = offer.unwrap_or(current);
+            (offer, offer.choose_signers(&query.attestations))
+        });
 
     let candidates = offer.candidates(signers);
     let missing = candidates

@@ -10,6 +10,7 @@ mod fetches;
 mod forwarding_addresses;
 mod key_polls;
 mod metrics;
+mod multicast;
 mod probe;
 mod readiness;
 mod replica_connection;
@@ -246,6 +247,7 @@ impl Server {
                     .map_err(|_| io::Error::other("a UDP thread panicked"))?
             });
         }
+        multicast::spawn_sender(&mut tasks, &shared, config)?;
         tasks.spawn(forwarding_addresses::follow_addresses(
             shared.clone(),
             config.clone(),

@@ -1,9 +1,12 @@
 //! Lease updates and retransmission.
 
 use qlease_core::radio::{
-    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, RefusalReason, Request, Selection, decode_lease_object,
+    FRAGMENT_PAYLOAD_SIZE, GatewayMessage, OwnGrant, RefusalReason, Request, Selection,
+    decode_lease_object,
 };
-use qlease_core::session::{LeaseRequest, SessionRequest, Sync};
+use qlease_core::session::{
+    DeliveryItem, LeaseRequest, SessionReply, SessionRequest, Sync, decode_unverified_reply,
+};
 use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, ZoneId};
 use qlease_fixtures::create_grant;
 use qlease_gateway::NotReady;
@@ -52,6 +55,41 @@ fn r10_update_has_every_header_after_the_held_version() {
     // A new robot gets the three headers of the last 3 s and the one before them.
     let update = harness.renew_lease(&mut TestRobot::new(4)).unwrap();
     assert_eq!(update.site_change.unwrap().headers, headers[2..]);
+}
+
+#[test]
+fn update_has_only_the_changed_siblings_while_the_held_version_is_retained() {
+    let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
+    harness.renew_lease(&mut robot).unwrap();
+    let held_query = robot.create_query();
+    harness.revoke_grants(10..11);
+    let relative = harness
+        .fetch_object(held_query.clone(), Selection::All)
+        .unwrap();
+    let change = harness
+        .renew_lease(&mut robot)
+        .unwrap()
+        .site_change
+        .unwrap();
+    assert!(matches!(&change.own_grant, OwnGrant::Unchanged(siblings) if siblings.len() == 1));
+
+    for _ in 0..4 {
+        harness.advance_time(1000);
+        harness.send_extensions(ALL);
+    }
+    // The object now has other bytes, so none of its fragments may join those of the earlier one.
+    let (object_id, mask) = (relative.summary.object_id, !0);
+    let missing = harness
+        .fetch_object(held_query.clone(), Selection::Missing { object_id, mask })
+        .unwrap();
+    assert!(missing.bytes.is_empty() && missing.summary.object_id != object_id);
+    let complete = harness.fetch_object(held_query, Selection::All).unwrap();
+    let change = decode_lease_object(&complete.bytes)
+        .unwrap()
+        .0
+        .site_change
+        .unwrap();
+    assert!(change.resolve_own_grant(None).is_some());
 }
 
 #[test]
@@ -215,6 +253,10 @@ fn count_replacement_grants(robot_count: u32, contact_count: u32) -> usize {
     for reply in fleet.send_datagram(0, &datagram).1 {
         if let Ok(GatewayMessage::Fragment(fragment)) = GatewayMessage::decode(&reply) {
             object.extend(fragment.payload);
+        } else if let Ok(SessionReply::Delivery(mut delivery)) = decode_unverified_reply(&reply)
+            && let Some(DeliveryItem::Summary(summary)) = delivery.items.pop()
+        {
+            object.extend(summary.last_fragment);
         }
     }
     println!(

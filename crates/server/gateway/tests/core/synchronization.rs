@@ -97,7 +97,8 @@ fn skipped_versions_can_move_a_robot_to_a_lower_index() {
     let update = harness.commit_version(0..0, [moved.clone()]);
     harness.publish_update(ALL, &update);
     let update = harness.renew_lease(&mut TestRobot::new(9)).unwrap();
-    assert_eq!(update.site_change.unwrap().membership.grant, moved);
+    let (_, membership) = update.site_change.unwrap().resolve_own_grant(None).unwrap();
+    assert_eq!(membership.grant, moved);
     assert_eq!(
         harness.renew_lease(&mut TestRobot::new(2)),
         Err(RefusalReason::NoGrant)

@@ -15,6 +15,7 @@ use super::FleetState;
 use super::context::{DatagramSink, WorkerContext};
 use super::hook::RobotHook;
 use super::link::{Direction, Frame, Link, Reach};
+use super::multicast::start_multicast_hops;
 use super::partition::find_access_point_start;
 use super::prefetch::prefetch_value;
 use super::robot::SimulatedRobot;
@@ -136,6 +137,13 @@ impl RobotGroup {
         }
     }
 
+    /// Starts the hops of a datagram that a gateway has sent to its multicast group.
+    pub(super) fn receive_multicast(&mut self, now: RunTime, source: SocketAddr, datagram: &[u8]) {
+        for slot in start_multicast_hops(&mut self.context, &self.links, now, source, datagram) {
+            self.robots[slot].handle_multicast(&mut self.context, datagram);
+        }
+    }
+
     /// Delivers the frames that have arrived by `until`, in order for each robot.
     pub(super) fn deliver_frames(&mut self, until: RunTime) {
         let until_us = self.context.to_unix_us(until);
@@ -155,6 +163,9 @@ impl RobotGroup {
             let (link, context) = (&self.links[frame.slot], &mut self.context);
             match frame.direction {
                 Direction::Outbound => link.forward_datagram(context, frame.remote, &frame.payload),
+                Direction::Multicast => {
+                    self.robots[frame.slot].handle_multicast(context, &frame.payload)
+                }
                 Direction::Inbound => {
                     let (robot, now) = (&mut self.robots[frame.slot], context.clock.now());
                     robot.handle_datagram(context, link, now, frame.remote, &frame.payload);

@@ -27,6 +27,8 @@ pub(super) struct Frame {
 pub(super) enum Direction {
     Inbound,
     Outbound,
+    /// Inbound, from the gateways' multicast group.
+    Multicast,
 }
 
 /// Whom a robot can reach, from least to most.

@@ -13,6 +13,7 @@ mod directory;
 mod group;
 mod hook;
 mod link;
+mod multicast;
 mod neighbours;
 mod partition;
 mod prefetch;

@@ -146,6 +146,14 @@ impl SimulatedRobot {
         self.flush_outputs(context, link, now);
     }
 
+    pub(super) fn handle_multicast(&mut self, context: &mut WorkerContext, datagram: &[u8]) {
+        if let (Power::On, Some(application)) = (self.power, &mut self.application) {
+            context.call_core(self.profile.site, || {
+                application.core.handle_multicast(datagram)
+            });
+        }
+    }
+
     fn flush_outputs(&mut self, context: &mut WorkerContext, link: &Link, now: RunTime) {
         let Some(application) = &mut self.application else {
             return;

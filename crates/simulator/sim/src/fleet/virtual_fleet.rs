@@ -71,6 +71,10 @@ impl VirtualFleet {
                     self.group
                         .receive_datagram(now, slot, datagram.source, &datagram.payload)
                 }
+                None if datagram.destination.ip().is_multicast() => {
+                    self.group
+                        .receive_multicast(now, datagram.source, &datagram.payload)
+                }
                 None => requests.push(datagram),
             }
         }

@@ -33,6 +33,8 @@ pub(super) struct Worker {
     group: RobotGroup,
     /// By slot.
     sockets: Arc<[RobotSocket]>,
+    /// Its slot in `epoll` follows those of `sockets`.
+    multicast_socket: Option<RobotSocket>,
     epoll: Epoll,
     ready_sockets: Vec<EpollEvent>,
     receive_buffer: ReceiveBuffer,
@@ -55,14 +57,22 @@ impl Worker {
         for (slot, socket) in (0..).zip(&*sockets) {
             epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, slot))?;
         }
+        let multicast_socket = join_gateways_group(&fleet, &indexes)?;
+        if let Some(socket) = &multicast_socket {
+            epoll.add(
+                socket,
+                EpollEvent::new(EpollFlags::EPOLLIN, sockets.len() as u64),
+            )?;
+        }
         let senders = sockets.clone();
         let sink: DatagramSink = Box::new(move |slot, destination, payload| {
             senders[slot].send_datagram(destination, payload)
         });
         Ok(Self {
             group: RobotGroup::new(fleet, indexes, sink, create_hook),
+            multicast_socket,
             epoll,
-            ready_sockets: vec![EpollEvent::empty(); sockets.len().max(1)],
+            ready_sockets: vec![EpollEvent::empty(); sockets.len() + 1],
             receive_buffer: ReceiveBuffer::default(),
             read_round: 0,
             last_ready_rounds: vec![0; sockets.len()],
@@ -138,10 +148,25 @@ impl Worker {
         self.read_round += 1;
         for index in 0..self.poll_sockets(0)? {
             let slot = self.ready_sockets[index].data() as usize;
+            if slot == self.sockets.len() {
+                self.read_multicast_socket();
+                continue;
+            }
             let last_round = std::mem::replace(&mut self.last_ready_rounds[slot], self.read_round);
             self.read_socket(slot, is_behind && last_round + 1 == self.read_round);
         }
         Ok(())
+    }
+
+    fn read_multicast_socket(&mut self) {
+        while let Some(socket) = &self.multicast_socket
+            && let Some(message) = socket.receive_message(&mut self.receive_buffer)
+        {
+            let now = self.group.context.clock.now();
+            for datagram in message.iter_datagrams() {
+                self.group.receive_multicast(now, message.source, datagram);
+            }
+        }
     }
 
     /// Reads messages from a ready socket. After a small one the socket is probably empty, so it is
@@ -161,4 +186,22 @@ impl Worker {
             }
         }
     }
+}
+
+/// Opens one socket for all of `robots`, if the scenario's gateways have a `multicast_group`.
+fn join_gateways_group(
+    fleet: &FleetState,
+    robots: &Range<RobotIndex>,
+) -> io::Result<Option<RobotSocket>> {
+    let Some(value) = fleet.world.get_scenario().gateway.get("multicast_group") else {
+        return Ok(None);
+    };
+    let group = value.clone().try_into().map_err(io::Error::other)?;
+    let socket = qlease_agent::open_multicast_socket(group)?;
+    for site in fleet.world.find_sites(robots) {
+        for &gateway in &fleet.options.gateways[site] {
+            qlease_agent::join_multicast_group(&socket, group, gateway)?;
+        }
+    }
+    RobotSocket::new(socket).map(Some)
 }

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
+use qlease_config::MulticastGroup;
 use qlease_core::{ReplicaId, SiteId, TrustBundle, codec};
 use qlease_gateway::{Gateway, Outbox};
 
@@ -28,6 +29,7 @@ pub(super) struct VirtualGateway {
     site: SiteId,
     address: SocketAddr,
     forwarding_addresses: Vec<SocketAddr>,
+    pub(super) multicast_group: Option<MulticastGroup>,
     bundle: TrustBundle,
     /// Stands for the key file. It is the seed of the first start.
     identity_seed: Option<[u8; 32]>,
@@ -47,6 +49,7 @@ impl VirtualGateway {
             site,
             address,
             forwarding_addresses,
+            multicast_group: None,
             bundle,
         }
     }
@@ -60,6 +63,9 @@ impl Server for VirtualGateway {
                 let identity_seed = *self.identity_seed.get_or_insert(seed);
                 *core = Gateway::with_identity(self.site, self.bundle.clone(), seed, identity_seed);
                 core.set_forwarding_addresses(self.forwarding_addresses.iter().copied());
+                if let Some(group) = self.multicast_group {
+                    core.set_multicast_group(SocketAddr::V4(group.into()));
+                }
             }
             Input::Connection(Endpoint::Replica(index), event) => match event {
                 Event::Connected => core.handle_connected(ReplicaId(index)),

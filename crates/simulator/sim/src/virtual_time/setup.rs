@@ -27,6 +27,7 @@ struct ReplicaOverrides {
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct GatewayOverrides {
+    multicast_group: Option<qlease_config::MulticastGroup>,
     forwarding_addresses: Option<Vec<SocketAddr>>,
 }
 
@@ -92,8 +93,9 @@ impl Deployment {
                 .unwrap_or(&addresses);
             for (index, &address) in addresses.iter().enumerate() {
                 let endpoint = Endpoint::Gateway { site, index };
-                let gateway =
+                let mut gateway =
                     VirtualGateway::new(site_id, address, targets.clone(), self.bundle.clone());
+                gateway.multicast_group = overrides.multicast_group;
                 self.servers.push((endpoint, Box::new(gateway)));
                 keys.push(GatewayKey {
                     site_id,
