@@ -65,16 +65,38 @@ fn dense_access_point_keeps_full_speed() {
     assert_full_speed(&run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75)));
 }
 
-pub(crate) fn run_slow_radio(suite: &str, seed: u64) -> Report {
-    let overrides = format!("{}cluster.suite = '{suite}'", resize_incident(120, 40));
-    let conditions = "network.radio.capacity_mbit_s = 6";
-    run_seed("slow-radio", conditions, &overrides, seed)
-}
+const SLOW_RADIO: &str = "network.radio.capacity_mbit_s = 6";
 
 #[test]
 #[ignore = "takes over 10 s"]
-fn slow_radio_keeps_full_speed_with_fn_dsa() {
-    assert_full_speed(&map_seeds(|seed| run_slow_radio("fn-dsa-512", seed)));
+fn slow_radio_keeps_full_speed() {
+    assert_full_speed(&run_seeds(
+        "slow-radio",
+        SLOW_RADIO,
+        &resize_incident(120, 40),
+    ));
+}
+
+/// With ML-DSA alone, these seeds have a renewal p99 of over 300 ms.
+#[test]
+#[ignore = "takes over 10 s"]
+fn slow_radio_keeps_full_speed_with_the_whole_fleet() {
+    assert_full_speed(&[4803, 5001].map(|seed| run_seed("slow-radio", SLOW_RADIO, "", seed)));
+}
+
+/// With ML-DSA alone, seed 28 misses P5 with either queue, and every seed with the shorter one.
+#[test]
+#[ignore = "takes over 10 s"]
+fn short_uplink_queue_keeps_the_renewal_budget() {
+    for queue_ms in [25, 50] {
+        let overrides = format!(
+            "{NO_NEIGHBOURS}
+network.uplink.queue_ms = {queue_ms}"
+        );
+        assert_full_speed(
+            &[28, 1, 2].map(|seed| run_seed("thin-uplink", THIN_UPLINK, &overrides, seed)),
+        );
+    }
 }
 
 #[test]

@@ -4,18 +4,9 @@
 //! change of the protocol alters every run.
 
 use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
-use crate::field::{
-    DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, run_overload, run_slow_radio,
-};
+use crate::field::{DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, run_overload};
 use crate::field_runs::run_seed;
 use crate::harness::{Report, Scenario};
-
-const FULL_SPEED_LIMITS: [(&str, f64); 4] = [
-    ("windows/steady/degraded_percent", 0.01),
-    ("windows/burst/degraded_percent", 0.1),
-    ("windows/steady/worst_site_renewal_p99_ms", 300.0),
-    ("windows/burst/worst_site_renewal_p99_ms", 300.0),
-];
 
 /// Asserts that each figure in `limits` is at most its limit.
 #[track_caller]
@@ -25,30 +16,6 @@ fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
         assert!(
             value <= limit,
             "known bug {bug_name}: {path} is {value} with seed {seed}, expected at most {limit}"
-        );
-    }
-}
-
-#[test]
-#[ignore = "takes over 10 s"]
-#[should_panic(expected = "known bug slow-radio-misses-targets")]
-fn slow_radio_keeps_full_speed() {
-    for seed in 1..=30 {
-        let report = run_slow_radio("ml-dsa-44", seed);
-        assert_targets("slow-radio-misses-targets", &report, &FULL_SPEED_LIMITS);
-    }
-}
-
-#[test]
-#[ignore = "takes up to a minute"]
-#[should_panic(expected = "known bug slow-radio-misses-targets")]
-fn slow_radio_keeps_the_renewal_budget_with_the_whole_fleet() {
-    for seed in [4803, 5001].into_iter().chain(1..=30) {
-        let report = run_seed("slow-radio", "network.radio.capacity_mbit_s = 6", "", seed);
-        assert_targets(
-            "slow-radio-misses-targets",
-            &report,
-            &FULL_SPEED_LIMITS[2..],
         );
     }
 }
@@ -75,28 +42,6 @@ fn dense_access_point_keeps_the_renewal_budget_during_a_failover() {
             assert_targets("failover-overloads-dense-access-point", &report, &limits);
         }
     }
-}
-
-fn check_short_queue(queue_ms: u32) {
-    let overrides = format!("{NO_NEIGHBOURS}\nnetwork.uplink.queue_ms = {queue_ms}");
-    for seed in [28].into_iter().chain(1..=200) {
-        let report = run_seed("thin-uplink", THIN_UPLINK, &overrides, seed);
-        let bug_name = "short-uplink-queue-delays-renewals";
-        assert_targets(bug_name, &report, &FULL_SPEED_LIMITS);
-    }
-}
-
-#[test]
-#[ignore = "takes up to a minute"]
-#[should_panic(expected = "known bug short-uplink-queue-delays-renewals")]
-fn uplink_queue_of_50_ms_keeps_the_renewal_budget() {
-    check_short_queue(50);
-}
-
-#[test]
-#[should_panic(expected = "known bug short-uplink-queue-delays-renewals")]
-fn uplink_queue_of_25_ms_keeps_the_renewal_budget() {
-    check_short_queue(25);
 }
 
 #[test]

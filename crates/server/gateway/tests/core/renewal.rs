@@ -4,9 +4,7 @@ use qlease_core::radio::{
     FRAGMENT_PAYLOAD_SIZE, GatewayMessage, OwnGrant, RefusalReason, Request, Selection,
     decode_lease_object,
 };
-use qlease_core::session::{
-    DeliveryItem, LeaseRequest, SessionReply, SessionRequest, Sync, decode_unverified_reply,
-};
+use qlease_core::session::{DeliveryItem, LeaseRequest, SessionRequest, Sync};
 use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, ZoneId};
 use qlease_fixtures::create_grant;
 use qlease_gateway::NotReady;
@@ -253,11 +251,10 @@ fn count_replacement_grants(robot_count: u32, contact_count: u32) -> usize {
     for reply in fleet.send_datagram(0, &datagram).1 {
         if let Ok(GatewayMessage::Fragment(fragment)) = GatewayMessage::decode(&reply) {
             object.extend(fragment.payload);
-        } else if let Ok(SessionReply::Delivery(mut delivery)) = decode_unverified_reply(&reply)
-            && let Some(DeliveryItem::Summary(summary)) = delivery.items.pop()
-        {
-            object.extend(summary.last_fragment);
         }
+    }
+    if let Some(DeliveryItem::Summary(summary)) = fleet.deliveries.pop().unwrap().1.items.pop() {
+        object.extend(summary.last_fragment);
     }
     println!(
         "{contact_count} of {robot_count} grants: object of {} bytes",

@@ -30,7 +30,7 @@ pub(crate) struct ScriptedFleet {
     /// The datagrams for the other gateway.
     pub(crate) forwarded: Vec<Vec<u8>>,
     /// The deliveries that no call has returned yet, each with its recipient.
-    deliveries: Vec<(u32, Delivery)>,
+    pub(crate) deliveries: Vec<(u32, Delivery)>,
 }
 
 impl ScriptedFleet {
