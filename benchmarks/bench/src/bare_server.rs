@@ -69,10 +69,13 @@ fn record_reply(target: &Target) -> Result<RecordedReply> {
         let size = socket.recv(&mut buffer)?;
         let datagram = &buffer[..size];
         if DatagramType::read(datagram) == Some(DatagramType::SessionReply) {
-            let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)? else {
-                bail!("gateway sent no delivery");
-            };
-            return Ok([fragments, encode_with_proofs(target, delivery)]);
+            // A full inbox precedes the summary in further deliveries.
+            if let SessionReply::Delivery(delivery) = decode_unverified_reply(datagram)?
+                && delivery.items.iter().any(is_summary)
+            {
+                return Ok([fragments, encode_with_proofs(target, delivery)]);
+            }
+            continue;
         }
         match GatewayMessage::decode(datagram)? {
             GatewayMessage::Cookie(reply) => drop(socket.send(&encode_request(reply.cookie))?),
@@ -82,12 +85,14 @@ fn record_reply(target: &Target) -> Result<RecordedReply> {
     }
 }
 
+fn is_summary(item: &DeliveryItem) -> bool {
+    matches!(item, DeliveryItem::Summary(_))
+}
+
 /// Replaces what the inbox happened to hold by the proofs of one period.
 fn encode_with_proofs(target: &Target, mut delivery: Delivery) -> Vec<u8> {
     let now = read_wall_time();
-    delivery
-        .items
-        .retain(|item| matches!(item, DeliveryItem::Summary(_)));
+    delivery.items.retain(is_summary);
     let items = target
         .contacts
         .iter()
@@ -119,7 +124,8 @@ fn serve_reply(
         Outbox::default(),
     );
     while !is_stopped.load(Ordering::Relaxed) {
-        for (source, _) in socket.receive_batch()? {
+        socket.receive_batch()?;
+        for (source, _) in socket.iter_batch() {
             for burst in reply {
                 outbox.write_burst(source, |output| output.extend_from_slice(burst));
             }

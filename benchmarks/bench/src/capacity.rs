@@ -25,9 +25,9 @@ pub struct Arguments {
     /// Gateways of each site
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
     gateway_count: u8,
-    /// Each gateway's udp.thread_count
-    #[arg(long, default_value_t = UdpConfig::default().thread_count)]
-    thread_count: usize,
+    /// Each gateway's udp.thread_count [default: its share of the cores]
+    #[arg(long)]
+    thread_count: Option<usize>,
     /// Threads that generate the requests of one site
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..=256))]
     generator_count: u32,
@@ -49,7 +49,11 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
             .div_ceil(site_count as u32)
             .next_multiple_of(arguments.generator_count),
         UdpConfig {
-            thread_count: arguments.thread_count,
+            thread_count: arguments.thread_count.or(Some(
+                cores
+                    .len()
+                    .div_ceil(site_count * usize::from(arguments.gateway_count)),
+            )),
             ..UdpConfig::default()
         },
     )?;

@@ -50,7 +50,7 @@ pub enum Workload {
 pub struct DeploymentArguments {
     #[arg(long, value_enum)]
     pub workload: Workload,
-    #[arg(long, default_value_t)]
+    #[arg(long, default_value_t = SignatureSuite::CLUSTER_DEFAULT)]
     suite: SignatureSuite,
     /// Also send the key proofs and contact reports of the reference workload
     #[arg(long, value_enum, value_name = "CONTACTS", num_args = 0..=1, default_missing_value = "announced")]
@@ -171,11 +171,13 @@ impl Deployment {
             expiry: WallTime::ZERO,
             attestations: Vec::new(),
         };
+        let mut table_version = Default::default();
         for _ in 0..TEMPLATE_FETCH_COUNT {
             let certificate =
                 fetch_lease(&config, &socket, generate_random_bytes(), SETUP_TIMEOUT)?
                     .0
                     .certificate;
+            table_version = certificate.header.version;
             if self.workload == Workload::Changing {
                 break;
             }
@@ -196,6 +198,7 @@ impl Deployment {
             servers: self.servers[site].clone(),
             robot_count,
             query,
+            table_version,
             is_mixed: self.workload == Workload::Mixed,
             contacts: self.contacts,
         })

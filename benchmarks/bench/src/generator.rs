@@ -335,9 +335,9 @@ impl Generator {
     /// Processes one batch, and returns whether it had any datagram.
     fn receive_replies(&mut self, target: &Target, receiver: &mut BatchSocket) -> Result<bool> {
         let initial_count = self.measurement.datagram_count;
-        let datagrams = receiver.receive_batch()?;
+        receiver.receive_batch()?;
         let now = read_wall_time();
-        for (address, datagram) in datagrams {
+        for (address, datagram) in receiver.iter_batch() {
             self.measurement.datagram_count += 1;
             let Some(IpAddr::V4(ip)) = address.local_ip else {
                 continue;

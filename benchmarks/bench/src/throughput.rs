@@ -48,7 +48,7 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
     );
     let cores = reserve_cores(arguments.thread_count)?;
     let udp = UdpConfig {
-        thread_count: arguments.thread_count,
+        thread_count: Some(arguments.thread_count),
         batch_size: arguments.batch_size,
         segmentation_offload: !arguments.no_offload,
         ..UdpConfig::default()

@@ -12,7 +12,7 @@ use qlease_core::session::{
     TaggedProofSet,
 };
 use qlease_core::status::{Report, RobotStatus};
-use qlease_core::{Epoch, WallTime};
+use qlease_core::{Epoch, SiteVersion, WallTime};
 
 use crate::session::RobotSession;
 
@@ -65,6 +65,7 @@ pub struct Target {
     pub robot_count: usize,
     /// The query, except for its robot ID.
     pub query: LeaseQuery,
+    pub table_version: SiteVersion,
     /// Whether every third robot omits what it holds, and so downloads a whole lease.
     pub is_mixed: bool,
     /// `None` if robots send no key proofs.
@@ -106,6 +107,7 @@ impl Target {
         Sync {
             kind,
             spacing_ms: 20,
+            table_version: self.table_version,
             site_version: self.query.site_version.unwrap_or_default(),
             ..Sync::default()
         }

@@ -53,8 +53,8 @@ pub struct GatewayConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct UdpConfig {
-    /// The number of threads that answer robots. The default of 2 carries the key proofs of 10,000 robots.
-    pub thread_count: usize,
+    /// The number of threads that answer robots. The default is one for each core, up to 8.
+    pub thread_count: Option<usize>,
     /// The most messages in one system call. 1 turns batching off.
     pub batch_size: usize,
     /// Whether the kernel or the network device divides a reply into datagrams.
@@ -68,10 +68,23 @@ pub struct UdpConfig {
 /// The largest `udp.thread_count` and `udp.batch_size`. Linux truncates a longer batch.
 const UDP_SETTING_MAX: usize = 1024;
 
+/// Several times what the largest site needs. More threads would only shorten their batches.
+const DEFAULT_THREAD_COUNT_MAX: usize = 8;
+
+impl UdpConfig {
+    /// Returns `thread_count`, or its default on this host.
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count.unwrap_or_else(|| {
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            core_count.min(DEFAULT_THREAD_COUNT_MAX)
+        })
+    }
+}
+
 impl Default for UdpConfig {
     fn default() -> Self {
         Self {
-            thread_count: 2,
+            thread_count: None,
             batch_size: 32,
             segmentation_offload: true,
             rate_limit_per_ip: true,
@@ -163,7 +176,7 @@ impl ConfigFile for GatewayConfig {
             return Err("site is empty, expected the name of a site".to_owned());
         }
         for (name, value) in [
-            ("thread_count", self.udp.thread_count),
+            ("thread_count", self.udp.get_thread_count()),
             ("batch_size", self.udp.batch_size),
         ] {
             if !(1..=UDP_SETTING_MAX).contains(&value) {

@@ -90,19 +90,8 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    pub(crate) fn queue_copy(
-        &mut self,
-        now: MonotonicTime,
-        targets: &ForwardingTargets,
-        copy: &[u8],
-        is_urgent: bool,
-        outbox: &mut Outbox,
-    ) {
-        if !self.buffer.try_push(copy) {
-            self.send_copies(now, targets, outbox);
-            let is_queued = self.buffer.try_push(copy);
-            debug_assert!(is_queued, "a sync has a larger header than its copy");
-        }
+    pub(crate) fn queue_copy(&mut self, now: MonotonicTime, copy: &[u8], is_urgent: bool) {
+        self.buffer.push_copy(copy);
         let deadline = now + COALESCING_DELAY * u32::from(!is_urgent);
         self.deadline = Some(self.deadline.map_or(deadline, |other| other.min(deadline)));
     }
@@ -117,17 +106,9 @@ impl Forwarder {
         targets: &ForwardingTargets,
         outbox: &mut Outbox,
     ) {
-        if self.deadline.is_some_and(|deadline| deadline <= now) {
-            self.send_copies(now, targets, outbox);
+        if self.deadline.take_if(|deadline| *deadline <= now).is_none() {
+            return;
         }
-    }
-
-    fn send_copies(
-        &mut self,
-        now: MonotonicTime,
-        targets: &ForwardingTargets,
-        outbox: &mut Outbox,
-    ) {
         for target in targets.targets.read().iter() {
             if target.skipped_until <= now {
                 outbox.write_burst(target.address.into(), |output| {
@@ -136,6 +117,5 @@ impl Forwarder {
             }
         }
         self.buffer.clear();
-        self.deadline = None;
     }
 }

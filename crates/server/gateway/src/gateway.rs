@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use qlease_config::UdpConfig;
 use qlease_core::exposure::{AgeRange, WitnessRecord};
@@ -140,6 +141,11 @@ impl Gateway {
             self.catalog
                 .apply_publication(now, Publication::Document(document));
         }
+    }
+
+    /// Reports how long the next datagrams have waited, from which the gateway detects an overload.
+    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
+        self.responder.overload.record_batch(now, queue_delay);
     }
 
     /// Answers one datagram from `source` into `outbox`.

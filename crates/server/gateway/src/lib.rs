@@ -21,6 +21,7 @@ mod join_table;
 mod multicast;
 mod outbox;
 mod pause_detector;
+mod prefetch;
 mod reader_keys;
 mod responder;
 pub mod runtime;

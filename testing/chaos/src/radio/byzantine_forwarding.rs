@@ -54,14 +54,16 @@ impl FalseForwarder {
         let earlier = &self.recorded_sets[rng.random_range(..self.recorded_sets.len())];
         let (mut buffer, mut forwarding) = (ForwardingBuffer::default(), Vec::new());
         for copy in [&mutate_bytes(bytes, rng), earlier, bytes] {
-            let _is_included = buffer.try_push(copy);
+            buffer.push_copy(copy);
         }
         buffer.encode(rng.random(), &mut forwarding);
-        let sends = self
-            .other_gateways
-            .iter()
-            .map(|&gateway| (gateway, forwarding.clone()));
-        actions.sends.extend(sends);
+        for datagram in forwarding.chunks(qlease_core::radio::DATAGRAM_SIZE_MAX) {
+            let sends = self
+                .other_gateways
+                .iter()
+                .map(|&gateway| (gateway, datagram.to_vec()));
+            actions.sends.extend(sends);
+        }
         true
     }
 }

@@ -11,6 +11,7 @@ use crate::radio::DATAGRAM_SIZE_MAX;
 
 const PREFIX: [u8; 2] = [FORMAT_VERSION, DatagramType::ForwardedSyncs as u8];
 const HEADER_SIZE: usize = PREFIX.len() + size_of::<u64>();
+const COPIES_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - HEADER_SIZE;
 
 /// A decoded forwarding datagram.
 #[derive(Clone, Copy, Debug)]
@@ -30,39 +31,41 @@ impl<'a> Forwarding<'a> {
         })
     }
 
-    /// Iterates over the copies, up to the first that is truncated.
+    /// Iterates over the copies, up to the first that is truncated, or empty like padding.
     pub fn iter_copies(self) -> impl Iterator<Item = &'a [u8]> {
         let mut remainder = self.copies;
         core::iter::from_fn(move || {
             let (size, tail) = remainder.split_first_chunk()?;
             let copy;
             (copy, remainder) = tail.split_at_checked(u16::from_le_bytes(*size).into())?;
-            Some(copy)
+            (!copy.is_empty()).then_some(copy)
         })
     }
 }
 
-/// The copies for one forwarding datagram.
+/// The copies for a run of forwarding datagrams, all but the last of which are padded to
+/// [`DATAGRAM_SIZE_MAX`] for segmentation offload.
 #[derive(Debug, Default)]
 pub struct ForwardingBuffer(Vec<u8>);
 
 impl ForwardingBuffer {
-    /// Appends `copy` if the datagram then still fits, and returns whether it did.
-    #[must_use]
-    pub fn try_push(&mut self, copy: &[u8]) -> bool {
-        let size = HEADER_SIZE + self.0.len() + size_of::<u16>() + copy.len();
-        if size <= DATAGRAM_SIZE_MAX {
-            self.0.extend((copy.len() as u16).to_le_bytes());
-            self.0.extend_from_slice(copy);
+    /// Appends `copy`, which must be a part of a sync, and so fits a datagram.
+    pub fn push_copy(&mut self, copy: &[u8]) {
+        let datagram_end = self.0.len().next_multiple_of(COPIES_SIZE_MAX);
+        if self.0.len() + size_of::<u16>() + copy.len() > datagram_end {
+            self.0.resize(datagram_end, 0);
         }
-        size <= DATAGRAM_SIZE_MAX
+        self.0.extend((copy.len() as u16).to_le_bytes());
+        self.0.extend_from_slice(copy);
     }
 
-    /// Appends the datagram to `output`.
+    /// Appends the datagrams to `output`.
     pub fn encode(&self, path_token: u64, output: &mut Vec<u8>) {
-        output.extend(PREFIX);
-        output.extend(path_token.to_le_bytes());
-        output.extend_from_slice(&self.0);
+        for copies in self.0.chunks(COPIES_SIZE_MAX) {
+            output.extend(PREFIX);
+            output.extend(path_token.to_le_bytes());
+            output.extend_from_slice(copies);
+        }
     }
 
     /// Removes all copies.
@@ -77,13 +80,25 @@ mod tests {
 
     #[test]
     fn copies_fill_a_datagram_and_a_truncated_one_is_omitted() {
-        let (mut buffer, mut datagram) = (ForwardingBuffer::default(), Vec::new());
-        let pushes = [100, 1087, 1086, 0].map(|size| buffer.try_push(&[1; 1087][..size]));
-        assert_eq!(pushes, [true, false, true, false]);
-        buffer.encode(7, &mut datagram);
-        assert_eq!(datagram.len(), DATAGRAM_SIZE_MAX);
+        let (mut buffer, mut burst) = (ForwardingBuffer::default(), Vec::new());
+        for size in [100, 1086, 100, 1087, 5] {
+            buffer.push_copy(&[1; 1087][..size]);
+        }
+        buffer.encode(7, &mut burst);
+        let sizes = burst.chunks(DATAGRAM_SIZE_MAX).map(|datagram| {
+            Vec::from_iter(
+                Forwarding::decode(datagram)
+                    .unwrap()
+                    .iter_copies()
+                    .map(<[u8]>::len),
+            )
+        });
+        assert_eq!(
+            Vec::from_iter(sizes),
+            [&[100, 1086][..], &[100], &[1087, 5]]
+        );
         for (size, expected) in [(1200, &[100, 1086][..]), (1199, &[100]), (11, &[])] {
-            let forwarding = Forwarding::decode(&datagram[..size]).unwrap();
+            let forwarding = Forwarding::decode(&burst[..size]).unwrap();
             assert_eq!(forwarding.path_token, 7);
             let sizes = Vec::from_iter(forwarding.iter_copies().map(<[u8]>::len));
             assert_eq!(sizes, expected);

@@ -8,6 +8,7 @@ mod discovery;
 mod documents;
 mod grants;
 mod lease;
+mod overload;
 mod reply;
 mod session;
 mod sources;
@@ -25,6 +26,7 @@ use qlease_core::{DatagramType, GrantIndex, MonotonicTime, TimeNonce};
 
 pub(crate) use self::cookie::COOKIE_LIFETIME_MAX;
 use self::cookie::{CookieKey, CookieStatus};
+use self::overload::{OverloadDetector, Priority};
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
@@ -59,6 +61,8 @@ pub enum Outcome {
     Unauthenticated,
     /// It applied syncs that another gateway had forwarded.
     Forwarded,
+    /// It was overloaded, so it sent nothing.
+    Shed,
 }
 
 #[derive(Debug)]
@@ -73,6 +77,7 @@ pub(crate) struct Responder {
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
     pub(crate) pause_detector: PauseDetector,
+    pub(crate) overload: OverloadDetector,
 }
 
 impl Responder {
@@ -86,6 +91,7 @@ impl Responder {
             status_table,
             object_buffer: Vec::new(),
             pause_detector: PauseDetector::default(),
+            overload: OverloadDetector::default(),
         }
     }
 
@@ -162,6 +168,8 @@ impl Responder {
     ) -> Result<Outcome, Outcome> {
         let RobotMessage::Request(request) =
             RobotMessage::decode(datagram).map_err(|_| Outcome::Malformed)?;
+        self.overload
+            .admit_request(Priority::from_query(&request.query))?;
         let reply = Reply {
             destination,
             source: SourceKey::Address(destination.remote),

@@ -4,11 +4,12 @@ use qlease_core::MonotonicTime;
 use qlease_core::exposure::ContactReport;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync,
+    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync, SyncKind,
     decode_unverified_request,
 };
 
 use super::cookie::CookieStatus;
+use super::overload::Priority;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
@@ -27,6 +28,7 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
+        self.overload.admit_request(Priority::Proofs)?;
         let hello = Hello::decode(datagram).map_err(|_| Outcome::Malformed)?;
         let reply = Reply {
             destination,
@@ -53,8 +55,18 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
-        let (header, request) =
+        let (header, mut request) =
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
+        self.overload
+            .admit_request(Priority::from_request(&request))?;
+        if self
+            .overload
+            .admit_request(Priority::RenewalProofs)
+            .is_err()
+            && let SessionRequest::Sync(sync) = &mut request
+        {
+            (sync.kind, sync.proofs, sync.items) = (SyncKind::Poll, None, Vec::new());
+        }
         let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;
         let result = self.status_table.sessions.authenticate_datagram(

@@ -6,6 +6,7 @@ use qlease_core::session::{
     CONTACT_GRANT_COUNT_MAX, DeliveryItem, Forwarding, ProofKind, Sync, find_forwarded_bytes,
 };
 
+use super::overload::Priority;
 use super::reply::Reply;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
@@ -84,9 +85,7 @@ impl Responder {
             return Outcome::RateLimited;
         }
         if let Some((bytes, is_urgent)) = copy {
-            let targets = &self.status_table.forwarding_targets;
-            self.forwarder
-                .queue_copy(now, targets, bytes, is_urgent, outbox);
+            self.forwarder.queue_copy(now, bytes, is_urgent);
         }
         lease_result.map_or(Outcome::Relay, |result| {
             result.unwrap_or_else(|outcome| outcome)
@@ -102,6 +101,7 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
+        self.overload.admit_request(Priority::Proofs)?;
         let forwarding = Forwarding::decode(datagram).ok_or(Outcome::Malformed)?;
         let table = &self.status_table;
         if table

@@ -20,7 +20,7 @@ const AGE_BUCKETS_S: [f64; 9] = [0.05, 0.1, 0.15, 0.2, 0.25, 0.3, 0.5, 1.0, 3.0]
 /// It is no multiple of an attestation interval, so the samples cover every phase.
 const AGE_SAMPLE_INTERVAL: Duration = Duration::from_millis(97);
 
-const OUTCOME_LABELS: [(Outcome, &str); 10] = [
+const OUTCOME_LABELS: [(Outcome, &str); 11] = [
     (Outcome::Lease, "lease"),
     (Outcome::Object, "object"),
     (Outcome::Status, "status"),
@@ -31,6 +31,7 @@ const OUTCOME_LABELS: [(Outcome, &str); 10] = [
     (Outcome::Relay, "relay"),
     (Outcome::Unauthenticated, "unauthenticated"),
     (Outcome::Forwarded, "forwarded"),
+    (Outcome::Shed, "shed"),
 ];
 
 /// Datagram counts, indexed by [`Outcome`].

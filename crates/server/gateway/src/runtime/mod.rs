@@ -51,7 +51,7 @@ use crate::status_table::StatusTable;
 use crate::subscriber::Subscriber;
 
 /// The capacity of the queue of time nonces from the UDP threads: more than the largest site.
-const NONCE_QUEUE_LENGTH: usize = 16_384;
+const NONCE_QUEUE_LENGTH: usize = 1 << 16;
 
 /// The number of Tokio threads. With two, a large status response does not delay the feeds.
 const TASK_THREAD_COUNT: usize = 2;
@@ -294,7 +294,7 @@ impl Server {
 }
 
 fn bind_robot_sockets(config: &GatewayConfig) -> Result<Vec<UdpSocket>, RuntimeError> {
-    let sockets = bind_sockets(config.listen_address, config.udp.thread_count.max(1))
+    let sockets = bind_sockets(config.listen_address, config.udp.get_thread_count())
         .map_err(|error| RuntimeError::Bind(config.listen_address, error))?;
     if let Err(error) = check_buffer_sizes(&sockets[0]) {
         tracing::warn!(%error, "bursts of requests or deliveries may be dropped");

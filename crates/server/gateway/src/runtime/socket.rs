@@ -3,13 +3,18 @@
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use nix::cmsg_space;
 use nix::errno::Errno;
+use nix::libc::{self, in6_pktinfo};
 use nix::sys::socket::{
-    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg, sendmsg,
-    setsockopt, sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockaddrStorage,
+    recvmmsg, sendmmsg, sendmsg, setsockopt, sockopt,
 };
+use nix::sys::time::TimeSpec;
 use qlease_config::UdpConfig;
+use qlease_core::DatagramType;
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, IP_TRAFFIC_CLASS};
 use qlease_net::packet_info::{
     PacketInfo, allocate_control_buffer, find_local_ip, find_source, request_local_ips,
@@ -50,7 +55,40 @@ pub fn bind_sockets(mut address: SocketAddr, socket_count: usize) -> io::Result<
         address = socket.local_addr()?;
         sockets.push(socket);
     }
+    if socket_count > 1 {
+        spread_forwarded_syncs(&sockets[0], socket_count as u32)?;
+    }
     Ok(sockets)
+}
+
+/// Gives each forwarding datagram to a random socket, because all of another gateway's have one source.
+fn spread_forwarded_syncs(socket: &UdpSocket, socket_count: u32) -> nix::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_MOD, BPF_RET};
+    // Each instruction has a code, the instructions to skip if its test fails, and an operand.
+    let mut instructions = [
+        (BPF_LD | BPF_B | BPF_ABS, 0, 1),
+        (BPF_JMP | BPF_JEQ, 3, DatagramType::ForwardedSyncs as u32),
+        (
+            BPF_LD | BPF_ABS,
+            0,
+            (libc::SKF_AD_OFF + libc::SKF_AD_RANDOM).cast_unsigned(),
+        ),
+        (BPF_ALU | BPF_MOD, 0, socket_count),
+        (BPF_RET | BPF_A, 0, 0),
+        // An invalid index selects the socket by the hash of the source (socket(7)).
+        (BPF_RET, 0, u32::MAX),
+    ]
+    .map(|(code, jf, k)| libc::sock_filter {
+        code: code as u16,
+        jt: 0,
+        jf,
+        k,
+    });
+    let program = libc::sock_fprog {
+        len: instructions.len() as u16,
+        filter: instructions.as_mut_ptr(),
+    };
+    setsockopt(socket, sockopt::AttachReusePortCbpf, &program)
 }
 
 /// Fails if the kernel gave a socket from [`bind_sockets`] small buffers, which it does silently.
@@ -80,6 +118,8 @@ pub struct BatchSocket {
     receive_buffers: Vec<[u8; RECEIVE_BUFFER_SIZE]>,
     /// The source and size of the datagram in each filled receive buffer.
     received: Vec<(Option<AddressPair>, usize)>,
+    /// When the last datagram of a full batch arrived.
+    last_arrival_time: Option<SystemTime>,
     /// For messages without and with a source address.
     send_headers: [MultiHeaders<SockaddrStorage>; 2],
     destinations: Vec<Option<SockaddrStorage>>,
@@ -101,7 +141,11 @@ impl BatchSocket {
         Self {
             socket,
             segment_count: if has_offload { SEGMENT_COUNT_MAX } else { 1 },
-            receive_headers: allocate_headers(true),
+            receive_headers: MultiHeaders::preallocate(
+                batch_size,
+                Some(cmsg_space!(in6_pktinfo, TimeSpec)),
+            ),
+            last_arrival_time: None,
             receive_buffers: vec![[0; RECEIVE_BUFFER_SIZE]; batch_size],
             received: Vec::with_capacity(batch_size),
             send_headers: [false, true].map(allocate_headers),
@@ -109,11 +153,11 @@ impl BatchSocket {
         }
     }
 
-    /// Receives up to one batch of the waiting datagrams, with their sources.
-    pub fn receive_batch(
-        &mut self,
-    ) -> io::Result<impl Iterator<Item = (AddressPair, &[u8])> + Clone> {
+    /// Replaces the batch by waiting datagrams.
+    pub fn receive_batch(&mut self) -> io::Result<()> {
         self.received.clear();
+        self.last_arrival_time = None;
+        let batch_size = self.receive_buffers.len();
         let mut slices: Vec<_> = self
             .receive_buffers
             .iter_mut()
@@ -126,19 +170,40 @@ impl BatchSocket {
             MsgFlags::MSG_DONTWAIT,
             None,
         ) {
-            Ok(messages) => self.received.extend(messages.map(|message| {
-                let remote = find_source(&message);
-                let local_ip = find_local_ip(&message);
-                (
-                    remote.map(|remote| AddressPair { remote, local_ip }),
-                    message.bytes,
-                )
-            })),
+            Ok(messages) => self
+                .received
+                .extend(messages.enumerate().map(|(index, message)| {
+                    if index + 1 == batch_size {
+                        self.last_arrival_time = find_arrival_time(&message);
+                    }
+                    let remote = find_source(&message);
+                    let local_ip = find_local_ip(&message);
+                    (
+                        remote.map(|remote| AddressPair { remote, local_ip }),
+                        message.bytes,
+                    )
+                })),
             Err(Errno::EAGAIN | Errno::EINTR | Errno::ENOMEM) => {}
             Err(error) => return Err(error.into()),
         }
+        Ok(())
+    }
+
+    /// Iterates over the datagrams of the batch, with their sources.
+    pub fn iter_batch(&self) -> impl Iterator<Item = (AddressPair, &[u8])> + Clone {
         let datagrams = self.received.iter().zip(&self.receive_buffers);
-        Ok(datagrams.filter_map(|(&(source, size), buffer)| Some((source?, buffer.get(..size)?))))
+        datagrams.filter_map(|(&(source, size), buffer)| Some((source?, buffer.get(..size)?)))
+    }
+
+    /// Returns whether more datagrams were probably waiting.
+    pub fn is_batch_full(&self) -> bool {
+        self.received.len() == self.receive_buffers.len()
+    }
+
+    /// Returns the age of a full batch's last datagram if the socket has `SO_TIMESTAMPNS`, or else zero.
+    pub fn measure_queue_delay(&self) -> Duration {
+        let age = self.last_arrival_time.and_then(|time| time.elapsed().ok());
+        age.unwrap_or_default()
     }
 
     /// Sends and removes the datagrams in `outbox`, and returns the number of messages that the
@@ -219,6 +284,13 @@ impl BatchSocket {
     }
 }
 
+fn find_arrival_time<S>(message: &RecvMsg<'_, '_, S>) -> Option<SystemTime> {
+    message.cmsgs().ok()?.find_map(|control| match control {
+        ControlMessageOwned::ScmTimestampns(time) => UNIX_EPOCH.checked_add(time.into()),
+        _ => None,
+    })
+}
+
 impl AsFd for BatchSocket {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
@@ -255,6 +327,65 @@ mod tests {
         );
     }
 
+    #[test]
+    fn only_forwarded_syncs_of_one_source_reach_several_sockets() {
+        for (datagram_type, expected) in [
+            (DatagramType::SessionRequest, 1),
+            (DatagramType::ForwardedSyncs, 3),
+        ] {
+            let sockets = bind_sockets(([127, 0, 0, 1], 0).into(), 3).unwrap();
+            let (address, client) = (
+                sockets[0].local_addr().unwrap(),
+                UdpSocket::bind("127.0.0.1:0").unwrap(),
+            );
+            for _ in 0..100 {
+                client.send_to(&[1, datagram_type as u8], address).unwrap();
+            }
+            let mut servers = Vec::from_iter(
+                sockets
+                    .into_iter()
+                    .map(|socket| (BatchSocket::new(socket, &UdpConfig::default()), 0)),
+            );
+            wait_until("every datagram arrives", || {
+                let counts = servers.iter_mut().map(|(server, count)| {
+                    server.receive_batch().unwrap();
+                    *count += server.iter_batch().count();
+                    *count
+                });
+                counts.sum::<usize>() == 100
+            });
+            assert_eq!(
+                servers.iter().filter(|(_, count)| *count > 0).count(),
+                expected
+            );
+        }
+    }
+
+    #[test]
+    fn only_a_full_batch_has_a_queue_delay() {
+        let (mut server, address) = create_socket(&UdpConfig {
+            batch_size: 2,
+            ..UdpConfig::default()
+        });
+        setsockopt(&server, sockopt::ReceiveTimestampns, &true).unwrap();
+        let (client, delay) = (
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+            Duration::from_millis(20),
+        );
+        // The kernel enables timestamps asynchronously.
+        wait_until("a batch has a delay", || {
+            for _ in 0..3 {
+                client.send_to(&[0], address).unwrap();
+            }
+            std::thread::sleep(delay);
+            let delays = [(); 2].map(|()| {
+                server.receive_batch().unwrap();
+                server.measure_queue_delay()
+            });
+            delays[0] >= delay && delays[1].is_zero()
+        });
+    }
+
     /// A connected socket, like a stateful firewall, accepts datagrams only from its peer's address.
     #[test]
     fn wildcard_socket_replies_from_the_address_of_each_request() {
@@ -279,7 +410,8 @@ mod tests {
             }));
             let mut outbox = Outbox::default();
             wait_until("every request arrives", || {
-                for (source, _) in server.receive_batch().unwrap() {
+                server.receive_batch().unwrap();
+                for (source, _) in server.iter_batch() {
                     outbox.write_burst(source, |output| output.extend([0; DATAGRAM_SIZE_MAX + 1]));
                 }
                 outbox.iter_chunks(2).count() >= clients.len()
@@ -325,10 +457,10 @@ mod tests {
 
             let mut actual = Vec::new();
             wait_until(&format!("every datagram arrives with {config:?}"), || {
+                receiver.receive_batch().unwrap();
                 actual.extend(
                     receiver
-                        .receive_batch()
-                        .unwrap()
+                        .iter_batch()
                         .map(|(source, bytes)| (source.remote, bytes.to_vec())),
                 );
                 actual.len() >= expected.len()

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::sys::socket::{setsockopt, sockopt};
 use qlease_clock::read_monotonic_time;
 use qlease_config::UdpConfig;
 use qlease_core::{MonotonicTime, TimeNonce};
@@ -39,6 +40,7 @@ impl WorkerHandle {
         shared: Arc<Shared>,
         nonces: mpsc::Sender<TimeNonce>,
     ) -> io::Result<(Self, oneshot::Receiver<io::Result<()>>)> {
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
         let event = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
         let signal = Arc::new(Signal {
             event,
@@ -90,7 +92,9 @@ impl Worker {
     fn run(mut self) -> io::Result<()> {
         while !self.signal.is_stopped.load(Ordering::Acquire) {
             let deadline = self.process_batch()?;
-            self.wait_until(deadline)?;
+            if !self.socket.is_batch_full() {
+                self.wait_until(deadline)?;
+            }
         }
         Ok(())
     }
@@ -98,11 +102,17 @@ impl Worker {
     /// Answers one batch and returns the responder's next timeout. No system call runs under the
     /// catalog's lock.
     fn process_batch(&mut self) -> io::Result<Option<MonotonicTime>> {
-        let datagrams = self.socket.receive_batch()?;
+        self.socket.receive_batch()?;
+        let datagrams = self.socket.iter_batch();
         let mut counts = OutcomeCounts::default();
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
         self.responder.pause_detector.record_tick(now);
+        self.responder
+            .overload
+            .record_batch(now, self.socket.measure_queue_delay());
+        let sessions = &self.shared.status_table.sessions;
+        sessions.prefetch_sessions(datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {
             let outcome =
                 self.responder

@@ -2,14 +2,17 @@
 
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use hashbrown::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use qlease_core::session::{PeerName, SessionId};
 use qlease_core::{GrantIndex, RobotId, SiteVersion};
 use slab::Slab;
 
+use super::arrivals::ArrivalLog;
 use super::session::Session;
 use crate::catalog::Site;
+use crate::prefetch::prefetch_value;
 
 /// The robot that an item names.
 pub(super) enum Peer<'a> {
@@ -23,7 +26,20 @@ pub(super) enum Peer<'a> {
     Unknown,
 }
 
-/// Only a new or an evicted session needs exclusive access.
+/// Only a new or an evicted session needs exclusive access, so readers do not share a cache line.
+#[derive(Debug, Default)]
+pub(super) struct DirectoryLock(ShardedLock<SessionDirectory>);
+
+impl DirectoryLock {
+    pub(super) fn read(&self) -> ShardedLockReadGuard<'_, SessionDirectory> {
+        self.0.read().expect("a writer's panic stops the gateway")
+    }
+
+    pub(super) fn write(&self) -> ShardedLockWriteGuard<'_, SessionDirectory> {
+        self.0.write().expect("a writer's panic stops the gateway")
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct SessionDirectory {
     sessions: Slab<Mutex<Session>>,
@@ -32,6 +48,8 @@ pub(super) struct SessionDirectory {
     slots_by_robot: HashMap<RobotId, u32>,
     /// The session that last had each grant index. It is a cache, and each use checks it.
     slots_by_index: Vec<AtomicU32>,
+    /// By grant index.
+    logs: Vec<ArrivalLog>,
 }
 
 impl SessionDirectory {
@@ -45,6 +63,41 @@ impl SessionDirectory {
 
     pub(super) fn lock_by_robot(&self, robot: &RobotId) -> Option<MutexGuard<'_, Session>> {
         self.lock_slot(*self.slots_by_robot.get(robot)?)
+    }
+
+    pub(super) fn find_log(&self, index: GrantIndex) -> Option<&ArrivalLog> {
+        self.logs.get(index.0 as usize)
+    }
+
+    /// Moves the proofs that wait in the log of `session` to its mailbox.
+    pub(super) fn apply_arrivals(&self, session: &mut Session) {
+        if let Some(log) = self.find_log(session.grant_index) {
+            log.apply_arrivals(session);
+        }
+    }
+
+    pub(super) fn prefetch_by_id(&self, session_id: SessionId) {
+        let slot = self.slots_by_id.get(&session_id);
+        slot.inspect(|&&slot| self.prefetch_slot(slot));
+    }
+
+    pub(super) fn prefetch_by_index(&self, index: GrantIndex) {
+        let slot = self.slots_by_index.get(index.0 as usize);
+        slot.inspect(|slot| self.prefetch_slot(slot.load(Ordering::Relaxed)));
+    }
+
+    /// Prefetches what a sync of `session` reads.
+    pub(super) fn prefetch_inbox(&self, session: &Session) {
+        let log = self.find_log(session.grant_index);
+        log.inspect(|log| prefetch_value(*log));
+        session.mailbox.links.prefetch_links();
+        log.inspect(|log| log.prefetch_arrivals());
+    }
+
+    fn prefetch_slot(&self, slot: u32) {
+        if let Some(session) = self.sessions.get(slot as usize) {
+            prefetch_value(session);
+        }
     }
 
     /// Returns a bound on the slots in use.
@@ -101,6 +154,7 @@ impl SessionDirectory {
         if self.slots_by_index.len() <= index {
             self.slots_by_index
                 .resize_with(index + 1, || AtomicU32::new(u32::MAX));
+            self.logs.resize_with(index + 1, ArrivalLog::default);
         }
         self.slots_by_index[index] = AtomicU32::new(session.slot);
         self.sessions.insert(Mutex::new(session));

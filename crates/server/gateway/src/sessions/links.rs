@@ -10,6 +10,8 @@ use qlease_core::session::{KeyProof, ProofStamp};
 use qlease_core::{GrantIndex, MonotonicTime};
 use smallvec::SmallVec;
 
+use crate::prefetch::prefetch_value;
+
 /// How long a key proof gives trust (R9). After that, its recipient needs no notice.
 pub(super) const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -128,6 +130,11 @@ impl Links {
         self.indexes.push(peer);
         self.links.push(Link::default());
         self.links.last_mut().expect("a link was just added")
+    }
+
+    pub(super) fn prefetch_links(&self) {
+        prefetch_value(&self.indexes[..]);
+        prefetch_value(&self.links[..]);
     }
 
     pub(super) fn iter_links(&mut self) -> impl Iterator<Item = (GrantIndex, &mut Link)> {

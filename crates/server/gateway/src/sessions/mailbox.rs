@@ -119,6 +119,10 @@ impl Mailbox {
         self.primary = Some((origin, now + PRIMARY_LIFETIME));
     }
 
+    pub(super) fn get_primary_expiry(&self) -> Option<MonotonicTime> {
+        self.primary.map(|(_, expiry)| expiry)
+    }
+
     pub(super) fn has_known_grants(&self) -> bool {
         !self.known_grants.is_empty()
     }

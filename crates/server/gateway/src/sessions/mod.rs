@@ -9,6 +9,7 @@
 //! has its own queue of deadlines, so threads meet only where their robots do.
 
 mod alignment;
+mod arrivals;
 mod clones;
 mod directory;
 mod introductions;
@@ -31,17 +32,17 @@ use std::time::Duration;
 
 use ml_kem::Encapsulate;
 use ml_kem::ml_kem_512::EncapsulationKey;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionKey, SessionReply, Welcome,
+    HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Welcome,
 };
 use qlease_core::status::ReportedStatus;
 use qlease_core::{Digest, Grant, MonotonicTime, RobotId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use self::directory::SessionDirectory;
+use self::directory::{DirectoryLock, SessionDirectory};
 use self::introductions::PathGrid;
 use self::outages::OutageEstimator;
 use self::recovery::RecoveryPush;
@@ -62,7 +63,7 @@ const DELIVERY_COUNT_MAX: usize = 128;
 pub(crate) struct SessionTable {
     /// The destination of the datagrams without an [`AddressPair::local_ip`].
     pub(crate) listen_ip: Option<IpAddr>,
-    directory: RwLock<SessionDirectory>,
+    directory: DirectoryLock,
     paths: PathGrid,
     outages: OutageEstimator,
     recovery: RecoveryPush,
@@ -77,7 +78,7 @@ impl SessionTable {
     pub(crate) fn new(identity_seed: [u8; 32]) -> Self {
         Self {
             listen_ip: None,
-            directory: RwLock::default(),
+            directory: DirectoryLock::default(),
             paths: PathGrid::default(),
             outages: OutageEstimator::default(),
             recovery: RecoveryPush::default(),
@@ -125,6 +126,14 @@ impl SessionTable {
         })
     }
 
+    /// Starts to load the sessions of a batch of `datagrams` into the CPU cache.
+    pub(crate) fn prefetch_sessions<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        let directory = self.directory.read();
+        datagrams
+            .filter_map(SessionId::from_request)
+            .for_each(|id| directory.prefetch_by_id(id));
+    }
+
     /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`.
     pub(crate) fn authenticate_datagram(
         &self,
@@ -137,6 +146,7 @@ impl SessionTable {
         let (directory, local_ip) = (self.directory.read(), address.local_ip.or(self.listen_ip));
         let session = directory.lock_by_id(header.session_id);
         let mut session = session.ok_or(AuthenticationError::UnknownSession)?;
+        directory.prefetch_inbox(&session);
         session.authenticate_datagram(now, site, (address, local_ip), header, datagram)
     }
 

@@ -44,6 +44,9 @@ impl SessionTable {
             let Some(mut session) = directory.lock_by_robot(robot) else {
                 continue;
             };
+            if let Some(log) = directory.find_log(session.grant_index) {
+                log.close();
+            }
             session.mailbox.push_notice(now, robot, *version);
             session.queue_deadline(context.queue);
             session.removed_path = session.path.or(session.removed_path);
@@ -54,12 +57,14 @@ impl SessionTable {
             let grant_index = session.grant_index;
             drop(session);
             for slot in holder_slots {
-                if let Some(mut holder) = directory.lock_slot(slot)
-                    && holder.mailbox.retract_proof(now, grant_index)
-                {
+                let Some(mut holder) = directory.lock_slot(slot) else {
+                    continue;
+                };
+                directory.apply_arrivals(&mut holder);
+                if holder.mailbox.retract_proof(now, grant_index) {
                     holder.mailbox.push_notice(now, robot, *version);
-                    holder.queue_deadline(context.queue);
                 }
+                holder.queue_deadline(context.queue);
             }
         }
     }

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, PeerName, ProofSet, Schedule, Sync, SyncItem, SyncKind,
-    TaggedProofSet,
+    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofSet, Schedule, Sync, SyncItem,
+    SyncKind, TaggedProofSet,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
 
 use super::alignment::{compute_pose_period, compute_shift_ms};
+use super::arrivals::Arrival;
 use super::directory::{Peer, SessionDirectory};
 use super::introductions::Path;
 use super::links::StoredProof;
@@ -18,6 +19,7 @@ use super::mailbox::{Origin, PendingReply};
 use super::outages::OUTAGE_RANGE_MS;
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
+use crate::prefetch::prefetch_value;
 
 /// With the next two, a robot can send 1,000 key proofs or 50 key exchange steps a second, or ask for
 /// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
@@ -68,6 +70,7 @@ impl SessionTable {
         if !is_within_limit && lease_answer.is_none() {
             return false;
         }
+        directory.apply_arrivals(&mut session);
         session.report = sync.report.map(|report| (now, report)).or(session.report);
         if let Some(answer) = &lease_answer {
             let is_refused = matches!(answer, DeliveryItem::Refusal(_));
@@ -106,6 +109,12 @@ impl SessionTable {
         } else if sync.kind == SyncKind::Poll || !reply.last_items.is_empty() {
             session.send_deliveries(context, Some(reply));
         }
+        if let Some(log) = directory
+            .find_log(session.grant_index)
+            .filter(|_| sender.removal_version.is_none())
+        {
+            log.reopen(now, &mut session, Origin::Direct);
+        }
         session.queue_deadline(context.queue);
         is_within_limit
     }
@@ -117,10 +126,13 @@ impl SessionTable {
             return false;
         };
         let (now, directory) = (context.now, self.directory.read());
+        directory.prefetch_by_index(set.sender);
+        self.queue_notices(&directory, context);
         let name = PeerName::Index(set.sender);
         let Peer::Present(mut session) = directory.lock_peer(&context.catalog.site, &name) else {
             return false;
         };
+        directory.prefetch_inbox(&session);
         if !(session.key.verify_forwarded(bytes)
             && session.forwarded_sets.admit_sequence(now, set.sequence)
             && session.try_charge_cost(now, None, ITEM_COST + compute_set_cost(&set)))
@@ -131,6 +143,10 @@ impl SessionTable {
             session.mailbox.record_primary(now, Origin::Forwarded);
         }
         self.apply_set(&directory, context, &mut session, &set, Origin::Forwarded);
+        if let Some(log) = directory.find_log(session.grant_index) {
+            log.reopen(now, &mut session, Origin::Forwarded);
+        }
+        session.queue_deadline(context.queue);
         true
     }
 
@@ -155,11 +171,36 @@ impl SessionTable {
             self.paths.replace_path(&mut session.path, Some(path));
         }
         let receipts: SmallVec<[_; 32]> = MutexGuard::unlocked(session, || {
+            let find_log = |item: &ProofItem| match item.peer {
+                PeerName::Index(index) if index != sender.0 => Some((
+                    index,
+                    directory.find_log(index)?,
+                    Arrival::new(now, sender, set, item),
+                )),
+                _ => None,
+            };
+            for (index, log, arrival) in set.proofs.iter().filter_map(find_log) {
+                prefetch_value(log);
+                if arrival.is_none() {
+                    directory.prefetch_by_index(index);
+                }
+            }
+            for (_, log, _) in set.proofs.iter().filter_map(find_log) {
+                log.prefetch_next_entry();
+            }
             let receipts = set.proofs.iter().map(|item| {
+                if let Some((index, log, Some(arrival))) = find_log(item)
+                    && let Some(slot) = log.try_append(arrival)
+                {
+                    return Receipt::Accepted(index, Some(slot));
+                }
                 match directory.lock_peer(&context.catalog.site, &item.peer) {
                     Peer::Present(recipient) if recipient.slot == own_slot => Receipt::Dropped,
                     Peer::Present(mut recipient) => {
                         if recipient.has_route(now) {
+                            if let Some(log) = directory.find_log(recipient.grant_index) {
+                                log.apply_if_full(&mut recipient);
+                            }
                             let proof = StoredProof {
                                 arrival_time: now,
                                 sequence: set.sequence,

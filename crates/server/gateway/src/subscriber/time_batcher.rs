@@ -17,7 +17,7 @@ use crate::catalog::SignedBatch;
 const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The most nonces in a batch: more than the largest site. A robot whose nonce is dropped retries.
-const BATCH_NONCE_COUNT_MAX: usize = 16_384;
+const BATCH_NONCE_COUNT_MAX: usize = 1 << 16;
 
 /// How long a batch waits for a quorum before the next may replace it. Its robots then retry.
 const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);

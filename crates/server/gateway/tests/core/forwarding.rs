@@ -115,7 +115,7 @@ fn altered_or_replayed_copy_is_refused_and_costs_its_robot_nothing() {
         let (mut altered, mut buffer, mut datagram) =
             (copy.to_vec(), ForwardingBuffer::default(), Vec::new());
         altered[index] ^= 1;
-        assert!(buffer.try_push(&altered));
+        buffer.push_copy(&altered);
         buffer.encode(0, &mut datagram);
         assert_eq!(
             receiver.send_datagram(9, &datagram).0,

@@ -10,6 +10,7 @@ mod forwarding;
 mod harness;
 mod known_bugs;
 mod notices;
+mod overload;
 mod poses;
 mod renewal;
 mod routes;

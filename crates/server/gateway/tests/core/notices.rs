@@ -3,7 +3,7 @@
 use qlease_core::feed::FeedMessage;
 use qlease_core::radio::Selection;
 use qlease_core::session::ProofKind::{Answer, Refresh, Request};
-use qlease_core::session::{PeerName, ProofItem, SessionRequest};
+use qlease_core::session::{PeerName, ProofItem, SessionRequest, SyncKind};
 use qlease_core::{Grant, GrantIndex, SiteVersion};
 use qlease_fixtures::create_grant;
 
@@ -197,4 +197,16 @@ fn forged_updates_block_a_robot_for_one_lease_duration() {
     fleet.harness.send_extensions(ALL);
     fleet.send_proof(0, 1, Answer);
     fleet.assert_deliveries(0, &["1: Grant 0 v1, Answer 0"]);
+}
+
+#[test]
+fn waiting_refresh_of_a_removed_robot_is_discarded_and_one_for_it_is_refused() {
+    let mut fleet = ScriptedFleet::with_primary(2);
+    fleet.send_proof(0, 1, Refresh);
+    fleet.harness.revoke_grants(0..1);
+    fleet.take_deliveries(100);
+    fleet.send_kind(1, SyncKind::Scheduled);
+    fleet.assert_deliveries(0, &["1: "]);
+    fleet.send_proof(1, 0, Refresh);
+    fleet.assert_deliveries(0, &["1: Removed 0 v2"]);
 }

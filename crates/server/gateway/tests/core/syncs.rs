@@ -46,6 +46,35 @@ fn scheduled_sync_gets_the_newest_proof_of_each_sender_once_and_a_retry_gets_the
 }
 
 #[test]
+fn refreshes_of_more_peers_than_the_log_holds_all_arrive_and_a_flood_displaces_none() {
+    let mut fleet = ScriptedFleet::with_primary(80);
+    (1..80).for_each(|sender| fleet.send_proof(sender, 0, Refresh));
+    (0..100).for_each(|_| fleet.send_proof(1, 0, Refresh));
+    fleet.assert_deliveries(0, &[]);
+    fleet.send_kind(0, SyncKind::Scheduled);
+    let deliveries = fleet.take_deliveries(0);
+    let items = deliveries.iter().flat_map(|(_, delivery)| &delivery.items);
+    assert_eq!(
+        items
+            .filter(|item| matches!(item, DeliveryItem::Proof(_)))
+            .count(),
+        79
+    );
+}
+
+#[test]
+fn awaited_refresh_is_pushed_and_that_of_another_peer_waits() {
+    // Robots 1 and 65 share a bit of the log's filter.
+    let mut fleet = ScriptedFleet::with_primary(66);
+    fleet.send_proof(0, 1, Request);
+    fleet.take_deliveries(0);
+    for (sender, expected) in [(2, &[][..]), (65, &[]), (1, &["0: Refresh #1"])] {
+        fleet.send_proof(sender, 0, Refresh);
+        fleet.assert_deliveries(0, expected);
+    }
+}
+
+#[test]
 fn reordered_set_does_not_replace_a_newer_proof() {
     let mut fleet = ScriptedFleet::with_primary(2);
     let older = fleet.create_sync(1, [create_proof_item(0, Answer)]);
