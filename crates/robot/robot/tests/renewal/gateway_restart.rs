@@ -60,10 +60,8 @@ fn neighbours_stay_trusted_across_a_restart_with_a_round_trip_of_40_ms() {
 #[test]
 #[should_panic(expected = "known bug session-probes-delay-restart")]
 fn neighbours_stay_trusted_across_a_restart_with_a_round_trip_of_60_ms() {
-    // Without session probes, a restart at this time ends no trust.
-    assert_eq!(
-        count_distrust_steps(60, 7000),
-        0,
-        "known bug session-probes-delay-restart"
-    );
+    for time_ms in (6000..8000).step_by(100) {
+        let step_count = count_distrust_steps(60, time_ms);
+        assert_eq!(step_count, 0, "known bug session-probes-delay-restart");
+    }
 }
