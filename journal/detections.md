@@ -48,7 +48,28 @@ In the aisles, periods of 500, 400, 333, 286 and 250 ms gave 0.86, 0.17, 0.05, 0
 
 One of two gateways that introduced random peers limited the whole site for 46% of the time, and its robots' traffic cost others their leases. Trying another
 gateway while a detection stays unmatched did not help by itself (48%), because robots returned to the liar. Counting over 40 new peers a second as a fault as well
-gave 12% over 30 s, and 4% in their second half. That remains a limit.
+gave 12% over 30 s, and 4% in their second half.
+
+The next attempts ran for 30 s in the aisles on one seed, with the fault from 2 s. Each cell has the limited percentage overall, and after 15 s of the fault.
+
+| Change, each by itself unless it says "and" | False peers | Forwards nothing |
+|---|--:|--:|
+| None (two builds) | 5.9, 1.4; 8.2, 5.3 | 6.9, 8.0; 6.4, 7.3 |
+| An unmatched detection never leads back to a gateway that was left for misses | 9.2, 4.2 | 6.6, 7.7 |
+| It changes the gateway after 3 s instead of 0.6 s, if another detection matches | 5.6, 2.1 | 6.9, 7.9 |
+| Avoid a gateway for a minute after too many introductions, or one without a proof, and change after 2 s | 4.9, 0.8 | 9.7, 12.6 |
+| **Avoid it only for too many, and allow 64 at once instead of 160** (with the copies below) | 0.4, 0.04 | |
+| [Gather at one gateway](../experiments/common-gateway-bias), if that lies; if the other does | | 1.0, 0.8; 12, 16 |
+| Copy proofs to every gateway for 2 minutes, after two peers lacked them within 3 s | | 3.0, 0.9 |
+| The same after one | | 1.3, 0.07 |
+| **For 10 s after one, and for 2 minutes after two within 24 s** (ten fresh seeds) | | 2.0 to 2.6, 1.0 to 2.1 |
+
+The guess that better blame would make robots leave a gateway that forwards nothing was wrong. Its own robots hear everyone, and the others cannot
+tell it from their own gateway withholding. Copies need no blame, but add up to 45% airtime while they last. Two minutes after each single loss cost 2% on a healthy
+grid and 9% with roaming gaps in only 30 s, so the last row escalates. It costs about 4% with those gaps, and 7% without cached pair keys. A robot sends
+no copy while it sees a queue.
+
+Since robots store the grant table, a false index needs no lookup and starts a key exchange at once. False peers then gave 1.7 to 3.7% overall, and at most 0.2% late.
 
 ## Cost of a call
 

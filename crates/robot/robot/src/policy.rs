@@ -43,6 +43,15 @@ pub(crate) const MISS_DECAY_PER_PERIOD: f32 = 15.0 / 16.0;
 pub(crate) const MISS_COUNT_EXCESS_MAX: f32 = 1.4;
 /// What remains of a miss after about ten answers.
 pub(crate) const RECENT_MISS_COUNT: f32 = 0.25;
+/// A gateway that has introduced too many peers counts as having this many more misses.
+pub(crate) const AVOIDED_MISS_COUNT: f32 = 4.0;
+/// For this many sync periods, a minute by default.
+pub(crate) const AVOIDED_PERIOD_COUNT: u16 = 180;
+/// For how many sync periods all gateways get a robot's proofs after a peer has lacked them: once, which
+/// a lost frame can explain, or repeatedly. The copies add 45% to its airtime.
+pub(crate) const COPY_PERIOD_COUNTS: [u16; 2] = [30, 360];
+/// What remains of two such losses that are 70 periods apart.
+pub(crate) const REPEATED_LOSS_COUNT: f32 = 1.01;
 /// A first retry avoids a gateway with this many more misses than the primary.
 pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
 

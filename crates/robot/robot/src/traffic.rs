@@ -13,10 +13,11 @@ use smallvec::SmallVec;
 
 use crate::mapping::GatewayMapping;
 use crate::policy::{
-    CONGESTED_QUEUE_SHARE, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX,
-    LOSSY_MISS_COUNT, LOSSY_RETRY_INTERVAL, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER,
-    MISS_DECAY_PER_PERIOD, OUTAGE_DURATION, OUTAGE_REPLY_TIMEOUT_MAX, OUTAGE_REQUEST_COUNT,
-    QUEUE_SHARE_GAIN, RECENT_MISS_COUNT, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, CONGESTED_QUEUE_SHARE, COPY_PERIOD_COUNTS,
+    EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX, LOSSY_MISS_COUNT,
+    LOSSY_RETRY_INTERVAL, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD,
+    OUTAGE_DURATION, OUTAGE_REPLY_TIMEOUT_MAX, OUTAGE_REQUEST_COUNT, QUEUE_SHARE_GAIN,
+    RECENT_MISS_COUNT, REPEATED_LOSS_COUNT, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
     ROUND_TRIP_SMOOTHING, SESSION_CHECK_TIMEOUT, SILENCE_DURATION, SILENCE_REQUEST_COUNT,
     SUSPECTED_MISS_COUNT, SYNC_SPACING,
 };
@@ -30,6 +31,8 @@ struct GatewayEstimate {
     base_round_trip: Option<Duration>,
     /// Decays with each answer and each sync period.
     miss_count: f32,
+    /// For how many more sync periods it counts as having [`AVOIDED_MISS_COUNT`] more misses.
+    avoided_period_count: u16,
 }
 
 #[derive(Debug)]
@@ -46,6 +49,10 @@ pub(crate) struct TrafficControl {
     pub(crate) common_gateway: Option<usize>,
     /// The misses of all gateways. It decays only with each sync period.
     recent_miss_count: f32,
+    /// Requests that introduced peers had to repeat. It decays with each sync period.
+    lost_proof_count: f32,
+    /// For how many more sync periods every gateway gets the robot's proofs directly.
+    copy_period_count: u16,
     exchanges: TokenBucket,
     /// The share of the primary gateway's recent round trips that had a queue.
     queue_share: f32,
@@ -65,6 +72,8 @@ impl TrafficControl {
             deferred_return: None,
             common_gateway: None,
             recent_miss_count: 0.0,
+            lost_proof_count: 0.0,
+            copy_period_count: 0,
             exchanges: TokenBucket::default(),
             queue_share: 0.0,
             has_outages: false,
@@ -168,13 +177,15 @@ impl TrafficControl {
         self.review_primary();
     }
 
-    /// Prefers the next gateway that has a session and is not suspected. It counts no miss.
+    /// Prefers the next gateway that has a session and is neither suspected nor avoided. It counts no miss.
     pub(crate) fn rotate_primary(&mut self) {
         let primary = self.get_primary();
         let mut others = (primary + 1..self.estimates.len()).chain(0..primary);
-        if let Some(next) =
-            others.find(|index| self.open_gateways.contains(index) && !self.is_suspected(*index))
-        {
+        if let Some(next) = others.find(|index| {
+            self.open_gateways.contains(index)
+                && !self.is_suspected(*index)
+                && self.estimates[*index].avoided_period_count == 0
+        }) {
             self.preferred_gateway = next;
         }
     }
@@ -185,11 +196,36 @@ impl TrafficControl {
         self.record_miss(gateway);
     }
 
+    /// Records that the introductions of `gateway` exceeded what a correct one makes.
+    pub(crate) fn record_introduction_fault(&mut self, gateway: usize) {
+        self.estimates[gateway].avoided_period_count = AVOIDED_PERIOD_COUNT;
+        self.record_fault(gateway);
+    }
+
+    /// Records that an introduced peer lacked the robot's proofs, as if the primary did not forward them.
+    pub(crate) fn record_lost_proof(&mut self) {
+        self.lost_proof_count += 1.0;
+        let period_count =
+            COPY_PERIOD_COUNTS[usize::from(self.lost_proof_count >= REPEATED_LOSS_COUNT)];
+        self.copy_period_count = self.copy_period_count.max(period_count);
+    }
+
+    /// Returns the gateways that get a copy of the proofs of a scheduled sync to `gateway`. A queue
+    /// also makes peers repeat requests, and copies would feed it.
+    pub(crate) fn list_copy_gateways(&self, gateway: usize) -> GatewayIndexes {
+        let others = self.open_gateways.iter().copied();
+        let is_due = self.copy_period_count > 0 && !self.has_queue(gateway);
+        others.filter(|&other| is_due && other != gateway).collect()
+    }
+
     /// Must be called once in each sync period.
     pub(crate) fn decay_misses(&mut self) {
         self.recent_miss_count *= MISS_DECAY_PER_PERIOD;
+        self.lost_proof_count *= MISS_DECAY_PER_PERIOD;
+        self.copy_period_count = self.copy_period_count.saturating_sub(1);
         for estimate in &mut self.estimates {
             estimate.miss_count *= MISS_DECAY_PER_PERIOD;
+            estimate.avoided_period_count = estimate.avoided_period_count.saturating_sub(1);
         }
     }
 
@@ -322,7 +358,9 @@ impl TrafficControl {
         // A much slower gateway has a fault.
         let get_miss_count = |index: usize| {
             let estimate = self.estimates[index];
-            estimate.miss_count + 2.0 * f32::from(estimate.round_trip > round_trip_max)
+            estimate.miss_count
+                + 2.0 * f32::from(estimate.round_trip > round_trip_max)
+                + AVOIDED_MISS_COUNT * f32::from(estimate.avoided_period_count > 0)
         };
         // Without a session any gateway can serve a lease.
         let is_candidate =

@@ -55,11 +55,18 @@ fn p6_lying_gateways_get_no_impostor_trusted() {
 }
 
 #[test]
-fn robots_leave_a_gateway_that_introduces_false_peers() {
-    let overrides = "duration_s = 24
-      windows = [{ name = 'late', from_s = 16, to_s = 24 }]
-      faults = [{ at_s = 0.0, kind = 'byzantine_gateways', gateways = [{ index = 0 }], behaviours = ['false_introductions'] }]";
-    let report = run_motion("aisles", overrides);
-    report.assert_at_most("windows/late/limited_percent", 10.0);
-    report.assert_at_most("windows/late/conservative_percent", 0.01);
+fn robots_bypass_a_gateway_that_introduces_false_peers_or_forwards_nothing() {
+    for (index, behaviour, limited_percent_max) in [
+        (0, "false_introductions", 1.0),
+        (1, "withhold_forwarding", 3.0),
+    ] {
+        let overrides = format!(
+            "duration_s = 24
+      windows = [{{ name = 'late', from_s = 16, to_s = 24 }}]
+      faults = [{{ at_s = 0.0, kind = 'byzantine_gateways', gateways = [{{ index = {index} }}], behaviours = ['{behaviour}'] }}]"
+        );
+        let report = run_motion("aisles", &overrides);
+        report.assert_at_most("windows/late/limited_percent", limited_percent_max);
+        report.assert_at_most("windows/late/conservative_percent", 0.01);
+    }
 }

@@ -20,9 +20,9 @@ const FIRST_PROOF_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Robots of 0.7 m fill half of the floor within 5 m at this count.
 const INTRODUCTION_COUNT_MAX: usize = 128;
 
-/// A gateway may introduce 40 new peers a second, and 160 at once. A dense grid at 4 m/s needs about 5.
+/// A gateway may introduce 40 new peers a second, and 64 at once. A dense grid at 4 m/s needs about 5.
 const NEW_INTRODUCTION_COST: Duration = Duration::from_millis(25);
-const NEW_INTRODUCTION_BURST: Duration = Duration::from_secs(4);
+const NEW_INTRODUCTION_BURST: Duration = Duration::from_millis(1600);
 
 impl PeerSet {
     pub(crate) fn iter_located_peers(
@@ -73,7 +73,7 @@ impl PeerSet {
             let limit = &mut self.extra_syncs[gateway].introduction_limit;
             if is_new && !limit.try_charge_cost(now, NEW_INTRODUCTION_COST, NEW_INTRODUCTION_BURST)
             {
-                return context.traffic.record_fault(gateway);
+                return context.traffic.record_introduction_fault(gateway);
             }
             let Some(robot_id) = robot_id else {
                 self.extra_syncs[gateway].push_lookup(index, Some(now));

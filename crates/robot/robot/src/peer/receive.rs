@@ -135,6 +135,10 @@ impl PeerSet {
         {
             context.traffic.record_miss(primary);
         }
+        if is_paired && proof.kind == ProofKind::Retransmission && neighbour.introduction.is_some()
+        {
+            context.traffic.record_lost_proof();
+        }
         let mut result = Ok(());
         if neighbour.needs_answer(now, proof.kind, gateway) {
             let mailbox = &mut neighbour.mailboxes[gateway];

@@ -291,6 +291,15 @@ impl Robot {
             proofs.items.extend(self.reporter.take_unmatched_items());
         }
         self.send_with_proofs(gateway, sync, proofs);
+        if kind == SyncKind::Scheduled {
+            // A gateway that forwards nothing would hide the robot from those of the others.
+            for other in self.renewal.channel.traffic.list_copy_gateways(gateway) {
+                let sync = self.create_sync(now, other, SyncKind::Extra);
+                let (peers, mut context) = self.borrow_peers(now);
+                let proofs = peers.collect_proofs(&mut context, other, scope);
+                self.send_with_proofs(other, sync, proofs);
+            }
+        }
     }
 
     fn send_status_sync(&mut self, now: MonotonicTime) {

@@ -259,6 +259,9 @@ impl Neighbour {
         if self.needs_grant(cache) || self.proof_deadline <= context.now + REPAIR_MARGIN {
             return;
         }
+        if late_gateway.is_some_and(|late| late != gateway) && self.introduction.is_some() {
+            context.traffic.record_lost_proof();
+        }
         match late_gateway {
             None => context.traffic.record_answer(gateway),
             // Scheduled syncs are retried, so no lost frame explains a missing refresh.
