@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::exposure::{
-    AgeRange, ContactList, ExposureQuery, ExposureResponse, RobotIdHash, WitnessRecord,
-    merge_ranges,
+    AgeRange, ContactList, ContactScope, ExposureQuery, ExposureResponse, RobotIdHash,
+    WitnessRecord, merge_ranges,
 };
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
@@ -86,7 +86,11 @@ pub(crate) fn create_frame_samples() -> Vec<Vec<u8>> {
     };
     let robot_id = &LEASE.grant.robot;
     let exposure_frames = [
-        codec::encode(&ExposureQuery::ListContacts(robot_id.clone(), range)),
+        codec::encode(&ExposureQuery::ListContacts(
+            robot_id.clone(),
+            range,
+            ContactScope::Always,
+        )),
         codec::encode(&Some(ContactList {
             witnesses: vec![(robot_id.clone(), record)],
             subject_reports: vec![(RobotIdHash(1), vec![range])],

@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
+use qlease_config::HostAddress;
 use qlease_core::exposure::{
-    AgeRange, CONTACT_REPORT_INTERVAL, ExposureQuery, ExposureResponse, RobotIdHash, WitnessRecord,
-    merge_ranges,
+    AgeRange, CONTACT_REPORT_INTERVAL, ContactScope, ExposureQuery, ExposureResponse, RobotIdHash,
+    WitnessRecord, merge_ranges,
 };
 use qlease_core::{MonotonicTime, RobotId, SiteId, WallTime};
 use qlease_registry::{
@@ -131,14 +132,17 @@ impl Client {
         let now =
             period.cluster_time + read_monotonic_time().saturating_duration_since(period.parsed_at);
         let (id, ages) = (&subject.robot.id, period.to_ages(now));
-        let query = ExposureQuery::ListContacts(id.clone(), ages);
+        let calls = Vec::from_iter(sites.iter().zip(&gateways).map(|(site, address)| {
+            let is_concerned = sole_site.is_none_or(|sole_site| sole_site == *site);
+            self.fetch_contacts(address, id, ages, is_concerned)
+        }));
         let revoked_filter = RobotFilter {
             site_id: sole_site.map(|site| SiteId::from_name(site)),
             status: Some(RobotStatus::Revoked),
             ..RobotFilter::default()
         };
         let (results, revoked_robots, retired_robots, moved_robots, mut warnings) = tokio::join!(
-            self.call_gateways::<ExposureResponse>(&gateways, &query, self.timeout),
+            futures::future::join_all(calls),
             self.list_robots(&revoked_filter),
             self.list_robots_retired_since(period.since, revoked_filter.site_id),
             self.list_robots_moved_since(period.since, revoked_filter.site_id),
@@ -204,6 +208,23 @@ impl Client {
             }
         }
         create_exposure(now, period, id, records, &sensed_robots, warnings)
+    }
+
+    /// Returns the response of each gateway at `address`.
+    async fn fetch_contacts(
+        &self,
+        address: &HostAddress,
+        subject: &RobotId,
+        ages: AgeRange,
+        needs_coverage: bool,
+    ) -> Vec<Result<ExposureResponse, String>> {
+        let scope = match needs_coverage {
+            true => ContactScope::Always,
+            false => ContactScope::OnlyIfSensed,
+        };
+        let query = ExposureQuery::ListContacts(subject.clone(), ages, scope);
+        let results = self.call_gateways(std::slice::from_ref(address), &query, self.timeout);
+        results.await.concat()
     }
 
     /// Returns the robots whose retirement committed at or after `since`, also if their IDs were

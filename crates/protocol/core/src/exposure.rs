@@ -97,19 +97,25 @@ impl AgeRange {
     pub fn contains_range(self, other: Self) -> bool {
         self.end_age_s <= other.end_age_s && other.start_age_s <= self.start_age_s
     }
-}
 
-/// Sorts `ranges`, newest first, and joins those that only the transmission delay separates.
-pub fn merge_ranges(ranges: &mut Vec<AgeRange>) {
-    const DELAY_MAX_S: u32 = 1;
-    ranges.sort_unstable();
-    ranges.dedup_by(|older, newer| {
-        let is_adjacent = older.end_age_s <= newer.start_age_s.saturating_add(DELAY_MAX_S);
+    /// Extends this interval by `other` if at most the transmission delay separates them.
+    #[inline]
+    pub fn try_join(&mut self, other: Self) -> bool {
+        const DELAY_MAX_S: u32 = 1;
+        let is_adjacent = self.end_age_s.max(other.end_age_s)
+            <= (self.start_age_s.min(other.start_age_s)).saturating_add(DELAY_MAX_S);
         if is_adjacent {
-            newer.start_age_s = newer.start_age_s.max(older.start_age_s);
+            self.end_age_s = self.end_age_s.min(other.end_age_s);
+            self.start_age_s = self.start_age_s.max(other.start_age_s);
         }
         is_adjacent
-    });
+    }
+}
+
+/// Sorts `ranges`, newest first, and joins the adjacent ones.
+pub fn merge_ranges(ranges: &mut Vec<AgeRange>) {
+    ranges.sort_unstable();
+    ranges.dedup_by(|older, newer| newer.try_join(*older));
 }
 
 /// An operator's request on a status connection.
@@ -118,7 +124,16 @@ pub fn merge_ranges(ranges: &mut Vec<AgeRange>) {
 #[repr(u8)]
 pub enum ExposureQuery {
     /// Asks for an [`ExposureResponse`] about this robot, the subject, in this period.
-    ListContacts(RobotId, AgeRange) = 0x3c,
+    ListContacts(RobotId, AgeRange, ContactScope) = 0x3c,
+}
+
+/// When a gateway describes its robots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ContactScope {
+    /// Always, because the subject may have been in the site.
+    Always,
+    /// Only if it has a contact of the subject, which its index shows. Otherwise the list is empty.
+    OnlyIfSensed,
 }
 
 /// `None` unless the replicas have confirmed that the client's key is an operator's.

@@ -1,6 +1,6 @@
-//! The contacts that robots have reported (`docs/exposure.md`).
+//! The contact reports that are not yet durable (`docs/exposure.md`).
 //!
-//! Each robot with a session has its own quota, so none can evict the reports of another.
+//! Each robot has its own quotas of memory and of disk space, so none can evict the reports of another.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
@@ -10,14 +10,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use qlease_core::exposure::{
-    AgeRange, Completeness, ContactAcknowledgement, ContactList, ContactReport, RobotIdHash,
-    WitnessRecord, merge_ranges,
+    AgeRange, Completeness, ContactAcknowledgement, ContactReport, RobotIdHash,
 };
+use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{MonotonicTime, RobotId};
 
-/// The bytes of one robot's reports: 73 minutes at 2.5 new contacts a second and ten neighbours.
+/// The bytes of one robot's reports while the disk fails: 73 minutes at 2.5 new contacts a second.
 pub(crate) const HISTORY_SIZE_MAX: usize = 104 << 10;
 pub(crate) const RETENTION_DURATION: Duration = Duration::from_hours(8);
+/// A robot may report 250 bytes a second, or 30 new contacts, with bursts of [`HISTORY_SIZE_MAX`].
+const BYTE_COST: Duration = Duration::from_millis(4);
+/// The reports that an acknowledgement can name.
+const SYNCED_ID_COUNT_MAX: usize = u16::BITS as usize;
 const SWEEP_INTERVAL: Duration = Duration::from_mins(10);
 
 #[derive(Debug, Default)]
@@ -26,75 +30,99 @@ pub(crate) struct ContactHistory(Mutex<Table>);
 #[derive(Debug, Default)]
 struct Table {
     robots: HashMap<RobotId, RobotHistory>,
+    /// The robot of each report in memory, by serial, so that a write scans no other robot.
+    authors: BTreeMap<u64, RobotId>,
     /// The number of reports that were ever added.
     last_serial: u64,
-    /// The reports up to this serial are durable.
-    synced_serial: u64,
+    /// Whether there is no disk to wait for, so that reports stay in memory and count as synced.
+    is_volatile: bool,
     next_sweep_time: MonotonicTime,
     is_closed: bool,
 }
 
 #[derive(Debug, Default)]
 struct RobotHistory {
-    /// Each report with its serial, in the order of `end_us`.
+    /// Each report with its serial, in that order.
     reports: VecDeque<(u64, StoredReport)>,
     size: usize,
-    last_serial: u64,
+    synced_ids: VecDeque<u32>,
+    quota: TokenBucket,
+    last_report_time: MonotonicTime,
 }
 
 /// A [`ContactReport`] with a time in place of its age. The state directory holds this encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredReport {
-    pub(crate) report_id: u32,
-    /// The end of the interval on the monotonic clock. It is negative if that was before the boot.
-    pub(crate) end_us: i64,
-    pub(crate) duration_ms: u32,
-    pub(crate) completeness: Completeness,
+    pub(crate) interval: ReportInterval,
     pub(crate) contacts: Box<[RobotIdHash]>,
 }
 
+/// A [`StoredReport`] without its contacts.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ReportInterval {
+    pub(crate) report_id: u32,
+    /// The end on the monotonic clock. It is negative if that was before the boot.
+    pub(crate) end_us: i64,
+    pub(crate) duration_ms: u32,
+    pub(crate) completeness: Completeness,
+}
+
 impl ContactHistory {
-    /// Adds `report` unless it is a repetition. Returns `None` after [`Self::close`].
+    /// Adds `report` unless it is a repetition. Returns `None` over the quota and after [`Self::close`].
     pub(crate) fn store_report(
         &self,
         now: MonotonicTime,
         robot: &RobotId,
         report: ContactReport,
     ) -> Option<ContactAcknowledgement> {
-        let mut table = self.0.lock();
+        let table = &mut *self.0.lock();
         if table.is_closed {
             return None;
         }
         if now >= table.next_sweep_time {
             table.next_sweep_time = now + SWEEP_INTERVAL;
-            table.robots.retain(|_, history| !history.is_expired(now));
+            let is_expired = |_: &_, history: &mut RobotHistory| {
+                now >= history.last_report_time + RETENTION_DURATION
+            };
+            for (_, history) in table.robots.extract_if(is_expired) {
+                for (serial, _) in &history.reports {
+                    table.authors.remove(serial);
+                }
+            }
+        }
+        let history = table.robots.entry(robot.clone()).or_default();
+        let report_id = report.report_id;
+        if !history.iter_report_ids(true).any(|id| id == report_id) {
+            let interval = ReportInterval {
+                report_id,
+                end_us: now.as_micros() as i64 - i64::from(report.age_ms) * 1000,
+                duration_ms: report.duration_ms,
+                completeness: report.completeness,
+            };
+            let contacts = report.contacts;
+            let serial = table.last_serial + 1;
+            history.add_report(now, serial, StoredReport { interval, contacts })?;
+            table.last_serial = serial;
+            table.authors.insert(serial, robot.clone());
+            while history.size > HISTORY_SIZE_MAX
+                && let Some((serial, _)) = history.pop_report()
+            {
+                table.authors.remove(&serial);
+            }
         }
         let mut acknowledgement = ContactAcknowledgement {
-            report_id: report.report_id,
+            report_id,
             synced_bits: 0,
         };
-        let stored = StoredReport {
-            report_id: report.report_id,
-            end_us: now.as_micros() as i64 - i64::from(report.age_ms) * 1000,
-            duration_ms: report.duration_ms,
-            completeness: report.completeness,
-            contacts: report.contacts,
-        };
-        table.add_report(robot, stored);
-        for (serial, report) in &table.robots[robot].reports {
-            if *serial <= table.synced_serial {
-                acknowledgement.synced_bits |= acknowledgement.get_report_bit(report.report_id);
-            }
+        for synced_id in history.iter_report_ids(table.is_volatile) {
+            acknowledgement.synced_bits |= acknowledgement.get_report_bit(synced_id);
         }
         Some(acknowledgement)
     }
 
-    /// Adds those of `reports`, which an earlier process received, that are no repetitions.
-    pub(crate) fn restore_reports(&self, robot: &RobotId, reports: Vec<StoredReport>) {
-        let mut table = self.0.lock();
-        for report in reports {
-            table.add_report(robot, report);
-        }
+    /// Keeps all reports in memory, and acknowledges them as synced.
+    pub(crate) fn set_volatile(&self) {
+        self.0.lock().is_volatile = true;
     }
 
     /// Refuses further reports, which robots then send to the next process.
@@ -110,33 +138,36 @@ impl ContactHistory {
         self.0.lock().last_serial
     }
 
-    /// Records that the reports up to `serial` are durable.
-    pub(crate) fn set_synced_serial(&self, serial: u64) {
-        self.0.lock().synced_serial = serial;
+    pub(crate) fn count_robots(&self) -> usize {
+        self.0.lock().robots.len()
     }
 
-    /// Returns an upper bound of the bytes of one stored record for each robot.
-    pub(crate) fn compute_size(&self) -> u64 {
-        const RECORD_OVERHEAD_SIZE: usize = 160;
-        let table = self.0.lock();
-        let sizes = table
-            .robots
-            .values()
-            .map(|history| history.size + RECORD_OVERHEAD_SIZE);
-        sizes.sum::<usize>() as u64
+    /// Drops the reports up to `serial`, which are durable.
+    pub(crate) fn release_reports(&self, serial: u64) {
+        loop {
+            let table = &mut *self.0.lock();
+            let Some(entry) = (table.authors.first_entry()).filter(|entry| *entry.key() <= serial)
+            else {
+                return;
+            };
+            if let Some(history) = table.robots.get_mut(&entry.remove()) {
+                history.release_oldest_report();
+            }
+        }
     }
 
-    /// Yields each robot's reports with `serials`. It locks the table for one robot at a time.
+    /// Yields each robot's reports with `serials`. It locks the table for one robot at a time, so that
+    /// it delays no responder.
     pub(crate) fn iter_reports(
         &self,
         serials: RangeInclusive<u64>,
     ) -> impl Iterator<Item = (RobotId, Vec<StoredReport>)> {
         let table = self.0.lock();
-        let robots = table
-            .robots
-            .iter()
-            .filter(|(_, history)| history.last_serial >= *serials.start());
-        let robots = Vec::from_iter(robots.map(|(robot, _)| robot.clone()));
+        let authors = table.authors.range(serials.clone());
+        let mut robots = Vec::from_iter(authors.map(|(_, robot)| robot.clone()));
+        drop(table);
+        robots.sort_unstable();
+        robots.dedup();
         robots.into_iter().filter_map(move |robot| {
             let table = self.0.lock();
             let reports = table.robots.get(&robot)?.reports.iter();
@@ -144,171 +175,73 @@ impl ContactHistory {
             Some((robot, reports.map(|(_, report)| report.clone()).collect()))
         })
     }
-
-    /// Yields each robot's reports, oldest first.
-    pub(crate) fn into_reports(self) -> impl Iterator<Item = (RobotId, Vec<StoredReport>)> {
-        self.0
-            .into_inner()
-            .robots
-            .into_iter()
-            .map(|(robot, history)| {
-                (
-                    robot,
-                    history
-                        .reports
-                        .into_iter()
-                        .map(|(_, report)| report)
-                        .collect(),
-                )
-            })
-    }
-
-    /// Describes each of `members` and each robot that has reported. It locks the table for one robot
-    /// at a time, so that it delays no responder.
-    pub(crate) fn list_contacts(
-        &self,
-        now: MonotonicTime,
-        mut members: Vec<RobotId>,
-        subject: &RobotId,
-        period: AgeRange,
-    ) -> ContactList {
-        members.extend(self.0.lock().robots.keys().cloned());
-        members.sort_unstable();
-        members.dedup();
-        let subject_hashes = RobotIdHash::new(subject).list_stored_forms();
-        let witnesses = members.into_iter().map(|robot| {
-            let table = self.0.lock();
-            let history = table.robots.get(&robot);
-            let record =
-                history.map(|history| history.describe_witness(now, subject_hashes, period));
-            (robot, record.unwrap_or_default())
-        });
-        let witnesses = witnesses.collect();
-        let mut subject_reports = BTreeMap::<_, Vec<_>>::new();
-        let reports = self
-            .0
-            .lock()
-            .robots
-            .get(subject)
-            .map(|history| history.reports.clone());
-        for (_, report) in reports.iter().flatten() {
-            let range = report.compute_range(now);
-            for hash in report
-                .contacts
-                .iter()
-                .filter(|_| range.overlaps_range(period))
-            {
-                subject_reports.entry(*hash).or_default().push(range);
-            }
-        }
-        subject_reports.values_mut().for_each(merge_ranges);
-        ContactList {
-            witnesses,
-            subject_reports: subject_reports.into_iter().collect(),
-        }
-    }
-}
-
-impl Table {
-    fn add_report(&mut self, robot: &RobotId, report: StoredReport) {
-        let history = self.robots.entry(robot.clone()).or_default();
-        if history.contains_report(report.report_id) {
-            return;
-        }
-        self.last_serial += 1;
-        history.last_serial = self.last_serial;
-        history.size += report.compute_size();
-        let reports = &mut history.reports;
-        let index = reports.partition_point(|(_, other)| other.end_us <= report.end_us);
-        reports.insert(index, (self.last_serial, report));
-        while history.size > HISTORY_SIZE_MAX
-            && let Some((_, oldest)) = reports.pop_front()
-        {
-            history.size -= oldest.compute_size();
-        }
-    }
 }
 
 impl RobotHistory {
-    fn contains_report(&self, report_id: u32) -> bool {
-        self.reports
-            .iter()
-            .rev()
-            .any(|(_, report)| report.report_id == report_id)
+    fn iter_report_ids(&self, includes_unsynced: bool) -> impl Iterator<Item = u32> {
+        let unsynced = self.reports.iter().filter(move |_| includes_unsynced);
+        let unsynced_ids = unsynced.map(|(_, report)| report.interval.report_id);
+        self.synced_ids.iter().copied().chain(unsynced_ids)
     }
 
-    fn is_expired(&self, now: MonotonicTime) -> bool {
-        self.reports
-            .back()
-            .is_none_or(|(_, newest)| newest.is_expired(now))
+    fn add_report(&mut self, now: MonotonicTime, serial: u64, report: StoredReport) -> Option<()> {
+        let [cost, capacity] =
+            [report.compute_size(), HISTORY_SIZE_MAX].map(|size| BYTE_COST * size as u32);
+        if !self.quota.try_charge_cost(now, cost, capacity) {
+            return None;
+        }
+        self.last_report_time = now;
+        self.size += report.compute_size();
+        self.reports.push_back((serial, report));
+        Some(())
     }
 
-    fn describe_witness(
-        &self,
-        now: MonotonicTime,
-        subject_hashes: [RobotIdHash; 2],
-        period: AgeRange,
-    ) -> WitnessRecord {
-        let mut record = WitnessRecord::default();
-        for (_, report) in &self.reports {
-            let range = report.compute_range(now);
-            if !range.overlaps_range(period) {
-                continue;
-            }
-            let is_complete = match report.completeness {
-                Completeness::Complete => true,
-                Completeness::Partial => false,
-                Completeness::Remainder => self.contains_report(report.report_id.wrapping_sub(1)),
-            };
-            if is_complete {
-                record.coverage.push(range);
-            }
-            if report
-                .contacts
-                .iter()
-                .any(|hash| subject_hashes.contains(hash))
-            {
-                record.own_reports.push(range);
-            }
+    fn pop_report(&mut self) -> Option<(u64, StoredReport)> {
+        let (serial, report) = self.reports.pop_front()?;
+        self.size -= report.compute_size();
+        Some((serial, report))
+    }
+
+    fn release_oldest_report(&mut self) {
+        if let Some((_, report)) = self.pop_report() {
+            self.synced_ids.truncate(SYNCED_ID_COUNT_MAX - 1);
+            self.synced_ids.push_front(report.interval.report_id);
+            self.reports.shrink_to(2 * self.reports.len());
         }
-        for ranges in [&mut record.coverage, &mut record.own_reports] {
-            merge_ranges(ranges);
-            ranges.shrink_to_fit();
-        }
-        record
     }
 }
 
 impl StoredReport {
-    pub(crate) fn is_expired(&self, now: MonotonicTime) -> bool {
-        self.compute_age(now) >= RETENTION_DURATION
+    /// Returns the bytes in memory, which exceed those of the encoding.
+    pub(crate) fn compute_size(&self) -> usize {
+        size_of::<(u64, Self)>() + size_of_val(&*self.contacts)
     }
+}
 
-    fn compute_age(&self, now: MonotonicTime) -> Duration {
-        Duration::from_micros(
-            now.as_micros()
-                .saturating_add_signed(self.end_us.saturating_neg()),
-        )
-    }
-
-    fn compute_range(&self, now: MonotonicTime) -> AgeRange {
-        let end_age = self.compute_age(now);
-        let start_age = end_age + Duration::from_millis(self.duration_ms.into());
+impl ReportInterval {
+    pub(crate) fn compute_range(&self, now: MonotonicTime) -> AgeRange {
         AgeRange {
-            end_age_s: end_age.as_secs() as u32,
-            start_age_s: start_age.as_secs() as u32,
+            end_age_s: Self::compute_age_s(now, self.end_us),
+            start_age_s: Self::compute_age_s(now, self.compute_start_us()),
         }
     }
 
-    /// Returns the bytes in memory, which exceed those of the encoding.
-    fn compute_size(&self) -> usize {
-        size_of::<(u64, Self)>() + size_of_val(&*self.contacts)
+    pub(crate) fn compute_start_us(&self) -> i64 {
+        (self.end_us).saturating_sub(i64::from(self.duration_ms) * 1000)
+    }
+
+    pub(crate) fn compute_age_s(now: MonotonicTime, time_us: i64) -> u32 {
+        let age_us = (now.as_micros()).saturating_add_signed(time_us.saturating_neg());
+        u32::try_from(age_us / 1_000_000).unwrap_or(u32::MAX)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use qlease_core::exposure::WitnessRecord;
+
     use super::*;
+    use crate::contact_query::ContactQuery;
 
     const HOUR: AgeRange = AgeRange {
         end_age_s: 0,
@@ -341,9 +274,9 @@ mod tests {
     }
 
     fn list_witnesses(history: &ContactHistory, subject: &str) -> Vec<(RobotId, WitnessRecord)> {
-        history
-            .list_contacts(NOW, Vec::new(), &subject.parse().unwrap(), HOUR)
-            .witnesses
+        let mut query = ContactQuery::new(NOW, subject.parse().unwrap(), HOUR);
+        query.add_history(history);
+        query.finish_list(Vec::new()).witnesses
     }
 
     #[test]
@@ -398,16 +331,16 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "a benchmark; see docs/exposure.md"]
-    fn measure_exposure_query() {
-        let history = ContactHistory::default();
-        let start = std::time::Instant::now();
-        (0..10_000).for_each(|index| fill_history(&history, &format!("r{index}"), 85));
-        println!("store: {:?}", start.elapsed() / (10_000 * REPORT_COUNT));
-        for _ in 0..3 {
-            let start = std::time::Instant::now();
-            assert_eq!(list_witnesses(&history, "r0").len(), 10_000);
-            println!("query: {:?}", start.elapsed());
-        }
+    fn flood_is_refused_at_the_quota_and_a_sync_frees_the_memory() {
+        let (history, robot) = (ContactHistory::default(), "a".parse().unwrap());
+        let store_report = |now, id| {
+            history.store_report(now, &robot, create_report(id, Completeness::Complete, 128))
+        };
+        let count = (0..1000).map_while(|id| store_report(NOW, id)).count();
+        assert_eq!(count, HISTORY_SIZE_MAX / (40 + 8 * 128 + 8));
+        history.release_reports(history.get_last_serial());
+        assert_eq!(history.iter_reports(0..=u64::MAX).count(), 0);
+        let later = NOW + Duration::from_secs(5);
+        assert_eq!(store_report(later, count as u32).unwrap().synced_bits, !1);
     }
 }

@@ -14,6 +14,7 @@ use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec}
 use qlease_registry::{Request, Response};
 
 use crate::catalog::{Catalog, Publication};
+use crate::contact_query::ContactQuery;
 use crate::fetch::{FetchInputs, QuorumFetch};
 use crate::multicast::MulticastSender;
 use crate::responder::Responder;
@@ -49,8 +50,7 @@ impl Gateway {
         identity_seed: [u8; 32],
     ) -> Self {
         let status_table = Arc::new(StatusTable::new(seed, identity_seed));
-        // There is no disk to wait for.
-        status_table.contact_history.set_synced_serial(u64::MAX);
+        status_table.contact_history.set_volatile();
         Self {
             catalog: Catalog::new(site, &bundle, seed),
             fetch: QuorumFetch::new(Arc::new(bundle.clone()), seed),
@@ -67,10 +67,9 @@ impl Gateway {
         subject: &RobotId,
         period: AgeRange,
     ) -> Vec<(RobotId, WitnessRecord)> {
-        let history = self.responder.get_contact_history();
-        history
-            .list_contacts(now, self.catalog.site.list_robots(), subject, period)
-            .witnesses
+        let mut query = ContactQuery::new(now, subject.clone(), period);
+        query.add_history(&self.responder.get_contact_history());
+        query.finish_list(self.catalog.site.list_robots()).witnesses
     }
 
     /// Sets the addresses of the site's gateways, to which syncs are forwarded. They may include its own.

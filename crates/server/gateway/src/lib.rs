@@ -13,6 +13,7 @@
 mod address_pair;
 mod catalog;
 mod contact_history;
+mod contact_query;
 mod discovery_budgets;
 mod fetch;
 mod forwarder;

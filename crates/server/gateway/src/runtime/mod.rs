@@ -1,8 +1,7 @@
 //! The gateway process: UDP threads for robots, and Tokio tasks for replicas and operators.
 
 mod bundle_store;
-mod contact_file;
-mod contact_store;
+mod contacts;
 mod epoch_history;
 mod feed_link;
 mod feeds;
@@ -98,7 +97,7 @@ pub fn run(config: &GatewayConfig) -> Result<(), RuntimeError> {
         tracing::info!(site = config.site, address = %server.local_address, "gateway started");
         tokio::select! {
             () = shutdown => {
-                contact_store::stop_store(&server.shared).await;
+                contacts::stop_store(&server.shared).await;
                 Ok(())
             }
             error = server.wait_for_failure() => Err(error.into()),
@@ -139,7 +138,7 @@ struct Shared {
     /// Whether each replica's feed is connected.
     feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
     status_table: Arc<StatusTable>,
-    contact_store_phase: watch::Sender<contact_store::StorePhase>,
+    contact_store_status: watch::Sender<contacts::StoreStatus>,
     storage_failures: Mutex<StorageFailures>,
     metrics: Metrics,
 }
@@ -199,7 +198,7 @@ impl Server {
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
             status_table: Arc::new(status_table),
-            contact_store_phase: watch::Sender::default(),
+            contact_store_status: watch::Sender::default(),
             storage_failures: Mutex::default(),
             metrics: Metrics::new(&mut registry),
         });
@@ -256,13 +255,13 @@ impl Server {
         let (bundle_writer, writes) =
             bundle_store::BundleWriter::new(shared.clone(), config.clone(), &bundle);
         tasks.spawn(writes);
-        contact_store::spawn_store(
+        contacts::spawn_store(
             shared.clone(),
             config,
             bundle.cluster,
             identity.get_fingerprint(),
         )?;
-        tasks.spawn(contact_store::report_stalls(shared.clone()));
+        tasks.spawn(contacts::report_stalls(shared.clone()));
         spawn_replica_clients(&mut tasks, client, &bundle, listener, gateway_keys);
         let endpoints = config
             .replica_addresses

@@ -14,7 +14,7 @@ use qlease_core::status::{
 };
 use qlease_core::{Digest, MonotonicTime, codec};
 use qlease_net::{Connection, ConnectionTasks, FrameReader, Listener, NetError, Protocol};
-use tokio::sync::{AcquireError, Mutex, Semaphore, SemaphorePermit};
+use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use tokio::time::{Instant, timeout_at};
 
@@ -39,6 +39,8 @@ const MODE_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The same for a request that fails without the confirmation.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each takes a thread and about 250 bytes for each robot.
+const EXPOSURE_QUERY_COUNT_MAX: usize = 2;
 
 const CLONE_COUNT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -47,8 +49,7 @@ struct StatusServer {
     operator_keys: Arc<KeyPoll>,
     gateway_keys: Arc<KeyPoll>,
     start_time: MonotonicTime,
-    /// Limits exposure queries to one thread.
-    exposure_lock: Arc<Mutex<()>>,
+    exposure_queries: Arc<Semaphore>,
     operator_responses: Semaphore,
     gateway_responses: Semaphore,
 }
@@ -65,7 +66,7 @@ pub(super) async fn serve_status(
         operator_keys,
         gateway_keys,
         start_time: read_monotonic_time(),
-        exposure_lock: Arc::default(),
+        exposure_queries: Semaphore::new(EXPOSURE_QUERY_COUNT_MAX).into(),
         operator_responses: Semaphore::new(RESPONSE_COUNT_MAX),
         gateway_responses: Semaphore::new(RESPONSE_COUNT_MAX),
     });
@@ -140,7 +141,7 @@ impl StatusServer {
             ));
         }
         if let Ok(query) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX) {
-            super::contact_store::wait_for_load(&self.shared).await;
+            super::contacts::wait_for_load(&self.shared).await;
             let permit = self.admit_operator(&key, Access::Confirmed).await?;
             return Ok((
                 self.answer_exposure_query(query, permit.is_some()).await?,
@@ -259,14 +260,11 @@ impl StatusServer {
             return Ok(codec::encode(&ExposureResponse::None));
         }
         let now = read_monotonic_time();
-        let guard = self.exposure_lock.clone().lock_owned().await;
+        let guard = self.exposure_queries.clone().acquire_owned().await;
         let shared = self.shared.clone();
-        let history = shared.status_table.contact_history.clone();
         spawn_blocking(move || {
             let _guard = guard;
-            let ExposureQuery::ListContacts(subject, period) = query;
-            let members = shared.catalog.read().site.list_robots();
-            let contacts = history.list_contacts(now, members, &subject, period);
+            let contacts = super::contacts::list_contacts(&shared, now, query);
             codec::encode(&ExposureResponse::Some(contacts))
         })
         .await
