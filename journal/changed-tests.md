@@ -15,7 +15,7 @@ existing scenarios and the limits of the field tests are unchanged. These checks
 | The two `asked_once_a_second` tests | Counted every message | Restored: exactly one request and one refresh a second | The refresh travels in the scheduled sync, and costs no frame. |
 | The gateway's `assert_deliveries` | Checked grants, chain signers and indexes | Restored | |
 | The promise check's malformed ID | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
-| Unwritable state at a key rotation | Leases continue | Leases end | A trust bundle is stored before its use. |
+| Unwritable state at a key rotation | Leases continue | Restored. They end only at a change of a replica or of the suite. | A restart [must not forget those](bugs/read-only-gateway-forgets-replaced-key.md). |
 
 The unit tests of the key poll's rate limit and timeouts were lost, and are restored in `runtime/key_polls.rs`. Also lost: the `--control` runs of the converted scripts.
 The fixed crowded zone runs on three seeds.

@@ -47,21 +47,24 @@ def test_restarted_gateway_remembers_replacement(cluster: Cluster) -> None:
     wait_for_metric(gateway, EPOCH, 1, 5)
 
 
-def test_read_only_gateway_uses_no_epoch_that_it_would_forget(cluster: Cluster) -> None:
+def test_read_only_gateway_uses_no_replica_that_it_would_forget(cluster: Cluster) -> None:
     (gateway,) = cluster.create_gateways(1)
     cluster.sandbox.mount_read_only(gateway.directory)
     gateway.start_process()
     gateway.wait_for_readiness()
+    cluster.rotate_keys(1)
+    wait_for_metric(gateway, EPOCH, 1)
+    gateway.wait_for_readiness()
     cluster.replicas[3].stop_process()
     cluster.replace_replica(3)
     gateway.wait_for_log("cannot store the new trust bundle")
-    wait_until(lambda: not gateway.is_ready(), "the last certificate of epoch 0 expires")
-    assert (gateway.read_metric(EPOCH), gateway.read_metric(STORAGE_FAILED)) == (0, 1)
+    wait_until(lambda: not gateway.is_ready(), "the last certificate of epoch 1 expires")
+    assert (gateway.read_metric(EPOCH), gateway.read_metric(STORAGE_FAILED)) == (1, 1)
     run_command("umount --lazy", gateway.directory)
     gateway.wait_for_readiness()
-    assert gateway.read_metric(EPOCH) == 1
+    assert gateway.read_metric(EPOCH) == 2
     restart_without_replicas(cluster, gateway)
-    wait_for_metric(gateway, EPOCH, 1, 5)
+    wait_for_metric(gateway, EPOCH, 2, 5)
 
 
 def test_gateway_leaves_replaced_replica_that_keeps_running(sandbox: Sandbox) -> None:

@@ -104,6 +104,14 @@ impl TrustBundle {
         2 * self.replicas.len() / 3 + 1
     }
 
+    /// Returns whether only rotations of attestation keys separate both bundles. A party that forgets
+    /// those in a restart trusts no other replica or suite, and the earlier keys' quorum has closed (R11).
+    pub fn has_same_members(&self, other: &Self) -> bool {
+        let [own_keys, other_keys] =
+            [self, other].map(|bundle| bundle.replicas.iter().map(|keys| &keys.identity_key));
+        self.suite == other.suite && own_keys.eq(other_keys)
+    }
+
     /// Returns the size in bytes of the largest signature of an attestation.
     pub fn get_signature_size_max(&self) -> usize {
         let suites = self

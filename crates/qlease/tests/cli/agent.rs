@@ -110,11 +110,19 @@ fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
     cluster
         .run_command("cluster rotate-keys --yes")
         .assert_success();
-    // R11: the agent takes no lease of an epoch that it cannot store.
+    agent.wait_for_lease(&config, |status| {
+        status.epoch == Epoch(1) && status.storage_error.is_some()
+    });
+    // A lease of epoch 0 lasts no longer than this.
+    std::thread::sleep(Duration::from_secs(3));
+    agent.wait_for_lease(&config, |status| status.storage_error.is_some());
+
+    cluster.wait_until_success("cluster rotate-keys --suite ml-dsa-44 --yes");
+    // R11: the agent takes no lease of a suite that it cannot store.
     let check_waiting = || {
         let client = AgentClient::connect(&config.socket_path).unwrap();
         let status = client.fetch_status().unwrap();
-        let is_waiting = status.epoch == Epoch(1)
+        let is_waiting = status.epoch == Epoch(2)
             && status.storage_error.is_some()
             && status.motion.mode != Mode::Normal;
         is_waiting
@@ -136,7 +144,7 @@ fn agent_needs_its_key_and_survives_an_unwritable_state_directory() {
             .unwrap()
             .trust_bundle
             .epoch,
-        Epoch(1)
+        Epoch(2)
     );
     assert_eq!(
         probe_first_gateway(&config).unwrap().grant.robot,

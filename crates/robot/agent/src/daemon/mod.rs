@@ -212,6 +212,7 @@ async fn drive_robot(
 ) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
     let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
+    let mut bundle = agent.lock().robot.get_trust_bundle().clone();
     let mut epoch_writes = agent.is_epoch_stored.subscribe();
     loop {
         let next_address = source_port.poll_address(&agent.lock().robot, read_monotonic_time());
@@ -225,7 +226,11 @@ async fn drive_robot(
         agent.lock().update_slew_offset();
         let outputs = agent.lock().advance_time(read_clocks());
         if outputs.has_new_epoch {
-            agent.is_epoch_stored.send_replace(false);
+            let previous =
+                std::mem::replace(&mut bundle, agent.lock().robot.get_trust_bundle().clone());
+            if !previous.has_same_members(&bundle) {
+                agent.is_epoch_stored.send_replace(false);
+            }
         }
         if outputs.has_new_epoch || outputs.has_new_policy_speed {
             agent.storage_due.notify_one();
@@ -249,7 +254,7 @@ async fn drive_robot(
             Some((payload, destination)) = relayed_datagrams.recv() => {
                 socket.try_send_to(&payload, destination).ok();
             }
-            // R11: the replies of a new epoch wait in the socket until its bundle is stored.
+            // R11: after a change of a replica or the suite, replies wait in the socket until the bundle is stored.
             Ok(()) = epoch_writes.changed() => {}
             Ok((size, source)) = socket.recv_from(&mut buffer), if is_epoch_stored => {
                 relay.publish_datagram(&buffer[..size]);

@@ -1,7 +1,7 @@
 //! Stores the newest epoch, the pair keys, and the site's grant table, map and conservative speed.
 //!
-//! After a change of epoch the agent reads no datagram until the new bundle is stored, so that no restart
-//! returns to keys that it has stopped trusting (R11). Otherwise a faulty disk never delays a renewal.
+//! After a change of a replica or of the suite, the agent reads no datagram until the new bundle is stored, so
+//! that no restart returns to one that it has stopped trusting (R11). Otherwise a faulty disk delays no renewal.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -191,7 +191,7 @@ fn record_error(agent: &SharedAgent, error: Option<ConfigError>) {
     match (&storage_error, &error) {
         (None, Some(error)) => tracing::warn!(
             %error,
-            "cannot write to state_directory, so a restart loses gateways and pair keys, and leases end at the next change of replica keys"
+            "cannot write to state_directory, so a restart loses gateways and pair keys, and leases end at the next change of a replica or of the suite"
         ),
         (Some(_), None) => tracing::info!("state_directory is writable again"),
         _ => {}

@@ -1,7 +1,7 @@
-//! Stores each verified trust bundle before the gateway uses it, so that no restart returns to keys that
-//! it has stopped trusting (R11).
+//! Stores each verified trust bundle. The gateway waits for that after a change of a replica or of the
+//! suite, so that no restart returns to one that it has stopped trusting (R11).
 //!
-//! A slow, full, read-only or damaged state directory is reported. It stops leases only from the next epoch on.
+//! A slow, full, read-only or damaged state directory is reported. It stops leases only from the next such change on.
 
 use std::fs::File;
 use std::io;
@@ -51,7 +51,13 @@ impl BundleWriter {
     ) -> (Self, impl Future<Output = io::Result<()>> + use<>) {
         let (newest_bundle, bundles) = watch::channel(Arc::new(bundle.clone()));
         let (epoch_sender, stored_epoch) = watch::channel(bundle.epoch);
-        let task = persist_bundles(shared, Arc::new(config), bundles, epoch_sender);
+        let task = persist_bundles(
+            shared,
+            Arc::new(config),
+            bundles,
+            epoch_sender,
+            newest_bundle.borrow().clone(),
+        );
         (
             Self {
                 newest_bundle,
@@ -61,10 +67,13 @@ impl BundleWriter {
         )
     }
 
-    /// Returns once the epoch of `bundle` is durable, which a faulty disk delays without limit.
+    /// Returns once a bundle with the members of `bundle` is durable, which a faulty disk delays without limit.
     pub(super) async fn store_bundle(&mut self, bundle: &TrustBundle) -> io::Result<()> {
-        if *self.stored_epoch.borrow() < bundle.epoch {
-            self.newest_bundle.send_replace(Arc::new(bundle.clone()));
+        if self.newest_bundle.borrow().epoch >= bundle.epoch {
+            return Ok(());
+        }
+        let previous = self.newest_bundle.send_replace(Arc::new(bundle.clone()));
+        if !previous.has_same_members(bundle) {
             let write = self.stored_epoch.wait_for(|epoch| *epoch >= bundle.epoch);
             write.await.map_err(io::Error::other)?;
         }
@@ -77,29 +86,36 @@ async fn persist_bundles(
     config: Arc<GatewayConfig>,
     mut bundles: watch::Receiver<Arc<TrustBundle>>,
     stored_epoch: watch::Sender<Epoch>,
+    initial_bundle: Arc<TrustBundle>,
 ) -> io::Result<()> {
+    let mut stored_bundle = initial_bundle;
     loop {
         let bundle = bundles.borrow_and_update().clone();
+        let is_awaited = !stored_bundle.has_same_members(&bundle);
+        let newest_bundle = bundle.clone();
         let (config, epoch) = (config.clone(), bundle.epoch);
         let is_new = epoch > *stored_epoch.borrow();
         let is_confirmed = is_new || shared.catalog.read().first_certificate_time.is_some();
-        let stored_epoch = stored_epoch.clone();
+        let epoch_sender = stored_epoch.clone();
         let result = spawn_blocking(move || {
             write_bundle(&config, &bundle, is_confirmed)?;
-            stored_epoch.send_replace(epoch);
+            epoch_sender.send_replace(epoch);
             reserve_space(&config.get_stored_bundle_file(bundle.cluster))?;
             check_write_access(config.get_state_directory())
         });
         let result = result.await?;
+        if *stored_epoch.borrow() == epoch {
+            stored_bundle = newest_bundle;
+        }
         let had_failed = shared.storage_failures.lock().bundle;
         shared.update_storage_failures(|failures| failures.bundle = result.is_err());
         match &result {
-            Err(error) if is_new => {
+            Err(error) if is_awaited => {
                 tracing::error!(%error, %epoch, "cannot store the new trust bundle, so the gateway serves no lease; repair state_directory")
             }
             Err(error) if !had_failed => tracing::warn!(
                 %error,
-                "cannot use state_directory, so the gateway stops serving at the next change of replica keys"
+                "cannot use state_directory, so the gateway stops serving at the next change of a replica or of the suite"
             ),
             Ok(()) if had_failed => tracing::info!("state_directory is usable again"),
             _ => {}

@@ -66,7 +66,7 @@ pub(super) async fn run_feeds(
         workers,
     };
     loop {
-        // R11: nothing of a new epoch is published before this.
+        // R11: nothing of a new replica or suite is published before this.
         bundle_writer
             .store_bundle(driver.subscriber.get_bundle())
             .await?;
