@@ -25,7 +25,9 @@ The first version measured the round trip from a request's first transmission. E
 `QuorumFetch` has one request for each replica, on the pooled connection, and runs in the deterministic simulation. That now requires every gateway to serve a valid
 zone table at its end. The gateway fetches the table at its start, so an agent needs no request before its first lease.
 
-The epoch changes from before a gateway's bundle still have their own loop. It hedges by the progress of partial responses, which `QuorumFetch` does not see.
+The epoch changes from before a gateway's bundle had their own loop at first. It hedged by the progress of partial responses of 300 kB, which `QuorumFetch` does not see.
+Requesting one change at a time made that unnecessary, because a needless hedge then costs 37 kB. It adds a round trip for each change, and the simulation now restarts half of its
+gateways with their newest bundle, so that robots cause this fetch.
 
 ## A tolerance that stays
 

@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (11)
+## Open (10)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -16,7 +16,6 @@ mechanism or the release that had it is gone.
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 - [A key rotation delays renewals on a thin uplink (K10)](rotation-delays-renewals.md)
-- [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 
 ## Partly fixed (4)
 
@@ -25,7 +24,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (385)
+## Fixed (386)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -407,6 +406,7 @@ mechanism or the release that had it is gone.
 - [`robot waiting` misses requests at a newly published gateway](waiting-omits-published-gateway.md)
 - [A table with over 256 columns revokes no robot](wide-table-revokes-nothing.md)
 - [A withdrawn gateway key read robots' reports for 20 s](withdrawn-gateway-key-reads-reports.md)
+- [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
 - [A withholding gateway slows robots on a dense access point (K12, T2)](withholding-gateway-slows-dense-site.md)
 - [Removing a zone from many robots briefly slowed those with many neighbours](zone-change-slows-site.md)
 - [Zone names come up to 16 s after a quorum returns](zone-names-late-after-quorum-returns.md)

@@ -6,5 +6,4 @@
 - **Cause:** An attempt to fix [withheld epoch changes](withheld-epoch-change-delays-leases.md) requested two more copies after 200 ms unless the uplink
   had shown a queue. Idle feeds need not show one.
 - **Fix:** The attempt was undone. Such an uplink also gets no [deferred attestations](rotation-delays-renewals.md).
-- **Cost:** That bug remains on every uplink.
-- **Test:** `crates/server/gateway/tests/core/standby.rs` holds the timeout of 1 s with and without a queue.
+- **Test:** None remains. [Prefetched keys](../prefetched-keys.md) replaced the timeout, and do not depend on whether an uplink is known to be thin.

@@ -24,5 +24,6 @@
   300 ms is below the transmission time. The new keys and attestations would have to arrive before the old epoch closes, which
   R11 does not allow. A retransmission timeout on top can still slow robots briefly, and so can a replica of 0.3.0, which ignores the request.
 - **Cost:** Two bytes in `SetFilter`. A gateway that mistakes a pause of its host for a thin uplink gets the new epoch's leases 0.4 s later for a minute.
-- **Tests:** `first_attestations_of_an_epoch_follow_the_change_one_by_one_only_on_a_thin_uplink` in `crates/server/gateway/tests/core/standby.rs`.
+- **Later:** [Prefetched keys](../prefetched-keys.md) replaced the deferral. The slowest renewal of four rotations then took 381 ms, in one run.
+- **Tests:** `test_rotations_with_two_byzantine_replicas_slow_no_robot` in `testing/system/test_site_uplink.py`.
   `key_rotations_keep_the_renewal_budget_on_a_thin_uplink` in `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail.

@@ -26,7 +26,7 @@ use serde::Deserialize;
 #[strum(serialize_all = "snake_case")]
 #[value(rename_all = "snake_case")]
 pub enum Behaviour {
-    /// Hides site updates, and keeps attesting the previous header with fresh expiries.
+    /// Hides site updates and epoch changes, and keeps attesting the previous header with fresh expiries.
     SignStaleState,
     /// Attests expiries 40 ms, 1 s or 1 h too late, or releases a hash chain three times too fast.
     SignFutureExpiry,

@@ -70,12 +70,12 @@ struct AttestedHeader {
 }
 
 impl Feed {
-    /// Creates the state of a subscription to `site` from `epoch`.
-    pub fn new(site: SiteId, epoch: Epoch) -> Self {
+    /// Creates the state of a subscription to `site`. The core's first message names its epoch.
+    pub fn new(site: SiteId) -> Self {
         Self {
             site,
             lagging_hash: None,
-            epoch,
+            epoch: Epoch::default(),
             attested: None,
             replaced: Vec::new(),
             forged_chain: None,
@@ -137,16 +137,15 @@ impl Feed {
                 let attested = *attested;
                 Some(self.create_attestation_report(now, attested))
             }
-            FeedMessage::EpochChange(change) => {
-                self.epoch = self.epoch.max(change.next_bundle.epoch);
-                None
-            }
             FeedMessage::CurrentEpoch(epoch) => {
                 self.epoch = *epoch;
                 None
             }
             FeedMessage::Time { .. }
             | FeedMessage::NoDelta { .. }
+            | FeedMessage::EpochChange(_)
+            | FeedMessage::NextBundle { .. }
+            | FeedMessage::Key(_)
             | FeedMessage::UnknownSite
             | FeedMessage::Refused(_) => None,
         }
@@ -209,7 +208,12 @@ impl Feed {
                 delta.grants.pop();
                 delta.deletions = RemovalSet::default();
             }
-            FeedMessage::Delta(_) if behaviours.begin_action(Behaviour::SignStaleState) => {
+            FeedMessage::Delta(_)
+            | FeedMessage::EpochChange(_)
+            | FeedMessage::NextBundle { .. }
+            | FeedMessage::Key(_)
+                if behaviours.begin_action(Behaviour::SignStaleState) =>
+            {
                 return None;
             }
             _ => {}
@@ -284,6 +288,12 @@ fn corrupt_message(message: &mut FeedMessage, behaviours: &Behaviours<'_>) {
     match message {
         FeedMessage::Attestation { attestation, .. } if should_corrupt() => {
             corrupt_signature(&mut attestation.signature, behaviours.sample_value())
+        }
+        FeedMessage::NextBundle {
+            closing: Some(closing),
+            ..
+        } if should_corrupt() => {
+            corrupt_signature(&mut closing.signature, behaviours.sample_value())
         }
         FeedMessage::Time { time, .. } if should_corrupt() => {
             corrupt_signature(&mut time.signature, behaviours.sample_value())

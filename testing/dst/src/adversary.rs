@@ -170,9 +170,10 @@ impl Adversary {
             }
             Node::Gateway(index) => {
                 let message = decode_frame(frame)?;
-                let feed = state.feeds.entry(receiver).or_insert_with(|| {
-                    Feed::new(to_site_id(GATEWAY_SITES[usize::from(index)]), bundle.epoch)
-                });
+                let feed = state
+                    .feeds
+                    .entry(receiver)
+                    .or_insert_with(|| Feed::new(to_site_id(GATEWAY_SITES[usize::from(index)])));
                 feed.lagging_hash = self.stale_headers.get(&receiver).copied();
                 feed.observe_message(now, &message);
                 feed.rewrite_message(message, behaviours, signer)

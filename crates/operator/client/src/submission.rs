@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::feed::NO_EPOCH_CHANGES;
 use qlease_core::{MonotonicTime, ReplicaId, TrustBundle};
 use qlease_registry::{
     Acknowledgement, DecisionDigest, Query, ReceiptCollector, Rejection, Request, Response,
@@ -191,7 +190,7 @@ impl Submission {
             deliveries.insert(replica_id, Delivery::Probed);
             // No replica rejects this request, so any rejection concerns the decision.
             Arc::new(Request::GetEpochChanges {
-                after: NO_EPOCH_CHANGES,
+                after: qlease_core::Epoch(u32::MAX),
             })
         } else if self.is_withdrawn
             || matches!(

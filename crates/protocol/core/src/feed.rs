@@ -7,6 +7,7 @@
 
 pub mod datagram;
 pub mod delta;
+pub mod outline;
 
 use alloc::vec::Vec;
 use core::time::Duration;
@@ -15,15 +16,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use self::datagram::{ChainTag, DatagramRoute};
 use self::delta::{DeltaRequest, SiteDelta};
+use self::outline::{BundleOutline, KeyTag};
 use crate::codec::read_bounded_vec;
 use crate::merkle::LEAF_COUNT_MAX;
 use crate::{
-    Attestation, ChainExtension, Digest, Epoch, EpochChange, Grant, GrantIndex, SignedTime,
-    SiteHeader, SiteId, SiteVersion,
+    Attestation, ChainExtension, Closing, Digest, Epoch, EpochChange, Grant, GrantIndex, PublicKey,
+    SignedTime, SiteHeader, SiteId, SiteVersion,
 };
 
 /// The largest encoded [`FeedRequest`] in bytes.
-pub const FEED_REQUEST_SIZE_MAX: usize = 64;
+pub const FEED_REQUEST_SIZE_MAX: usize = 96;
 
 /// The largest encoded [`FeedMessage`] in bytes. Every [`SiteDelta`] fits.
 pub const FEED_MESSAGE_SIZE_MAX: usize = 8 << 20;
@@ -35,13 +37,6 @@ pub const UPDATE_SIZE_MAX: usize = 4 << 10;
 /// The most changes in a [`SiteUpdate`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
-/// How many epoch changes a subscription gets beyond its epoch: half of a replica's send queue.
-pub const EPOCH_WINDOW: u32 = 72;
-
-/// The epoch of a subscription that gets no epoch changes. From then on, the replica sends
-/// [`FeedMessage::CurrentEpoch`] on that connection.
-pub const NO_EPOCH_CHANGES: Epoch = Epoch(u32::MAX);
-
 /// A replica that abandons a chain signs the same header again no sooner than this after that chain's
 /// start. Gateways suspend a replica that does.
 pub const CHAIN_RESTART_DELAY: Duration = Duration::from_millis(100);
@@ -52,13 +47,11 @@ pub const THROTTLED_INTERVAL_MS: u16 = 100;
 /// A message from a gateway to a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FeedRequest {
-    /// Starts the feed, and may be repeated. The replica answers with up to [`EPOCH_WINDOW`] changes
-    /// after `epoch`, then its current attestation and that attestation's latest extension.
+    /// Starts the feed, and may be repeated. The replica answers the first with its epoch, and each with its
+    /// current attestation and that attestation's latest extension.
     Subscribe {
         /// The gateway's site.
         site: SiteId,
-        /// The newest epoch that the gateway knows, or [`NO_EPOCH_CHANGES`].
-        epoch: Epoch,
     },
     /// Requests one [`FeedMessage::Delta`] or [`FeedMessage::NoDelta`] of the subscribed site.
     GetDelta(DeltaRequest),
@@ -67,10 +60,28 @@ pub enum FeedRequest {
         /// The Merkle root of a batch of robot nonces.
         nonce_root: Digest,
     },
-    /// Requests some messages as datagrams, or none. Only for a replica that has issued a ticket.
-    SetDatagramRoute(Option<DatagramRoute>),
-    /// Replaces the connection's filter, and may precede the subscription.
-    SetFilter(FeedFilter),
+    /// Replaces the connection's settings, and may precede the subscription.
+    Configure(FeedSettings),
+    /// Requests the [`FeedMessage::EpochChange`] that closes this epoch. A replica that lacks it is silent.
+    GetEpochChange(Epoch),
+    /// Requests one [`FeedMessage::Key`] of the replica's last outlines. A replica that lacks it is silent.
+    GetKey(KeyTag),
+}
+
+/// How a replica sends one gateway's feed. The default is everything, on the connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FeedSettings {
+    /// Requests some messages as datagrams. Only for a replica that has issued a ticket.
+    pub route: Option<DatagramRoute>,
+    /// What the replica omits.
+    pub filter: FeedFilter,
+}
+
+impl FeedSettings {
+    /// Returns whether the replica defers its attestations.
+    pub fn is_standby(&self) -> bool {
+        self.route.is_some_and(|route| route.is_standby)
+    }
 }
 
 /// The messages that a replica omits from one gateway's feed. The default omits none.
@@ -80,8 +91,6 @@ pub struct FeedFilter {
     pub version_min: SiteVersion,
     /// Omits all but one value of a chain in each [`THROTTLED_INTERVAL_MS`].
     pub is_throttled: bool,
-    /// Defers the attestations of a datagram route for this long after [`FeedMessage::CurrentEpoch`].
-    pub epoch_delay_ms: u16,
 }
 
 /// A message from a replica to a gateway.
@@ -107,7 +116,7 @@ pub enum FeedMessage {
         /// The replica's signed clock reading.
         time: SignedTime,
     },
-    /// The next trust bundle with a quorum of closings (R11).
+    /// The answer to [`FeedRequest::GetEpochChange`] (R11).
     EpochChange(EpochChange),
     /// The site does not exist yet. The subscription stays and starts when the site is created.
     UnknownSite,
@@ -122,6 +131,15 @@ pub enum FeedMessage {
         /// The size of the delta's frame in bytes, or 0 if there is none.
         required_size: u32,
     },
+    /// The bundle of the next epoch (R11).
+    NextBundle {
+        /// The bundle that `closing` names, or else the one that a key rotation would now produce.
+        outline: BundleOutline,
+        /// The replica's own closing of the epoch before it.
+        closing: Option<Closing>,
+    },
+    /// The answer to [`FeedRequest::GetKey`].
+    Key(PublicKey),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

@@ -77,6 +77,8 @@ pub enum Request {
         /// The page, from 0.
         index: u32,
     },
+    /// The response is `EpochChanges`, with at most the one that closes this epoch. A gateway asks.
+    GetEpochChange(Epoch),
 }
 
 /// A message from a replica.

@@ -13,7 +13,7 @@ use qlease_core::status::ReportedStatus;
 use qlease_core::{MonotonicTime, ReplicaId, RobotId, SiteId, TrustBundle, codec};
 use qlease_registry::{Request, Response};
 
-use crate::catalog::{Catalog, Publication};
+use crate::catalog::Catalog;
 use crate::contact_query::ContactQuery;
 use crate::fetch::{FetchInputs, QuorumFetch};
 use crate::multicast::MulticastSender;
@@ -136,9 +136,8 @@ impl Gateway {
         while let Some(publication) = self.subscriber.poll_publication() {
             self.catalog.apply_publication(now, publication);
         }
-        for document in self.fetch.drain_documents() {
-            self.catalog
-                .apply_publication(now, Publication::Document(document));
+        for publication in self.fetch.drain_publications() {
+            self.catalog.apply_publication(now, publication);
         }
     }
 
@@ -206,6 +205,11 @@ impl Gateway {
     /// Returns the encoded document that a robot gets for `query`, if the gateway has one.
     pub fn find_document(&self, query: DocumentQuery) -> Option<&[u8]> {
         Some(&self.catalog.documents.find_document(query)?.bytes)
+    }
+
+    /// Returns the newest verified bundle, which a driver stores for the next start.
+    pub fn get_bundle(&self) -> &TrustBundle {
+        self.subscriber.get_bundle()
     }
 
     /// Returns the next datagram to send to a replica.

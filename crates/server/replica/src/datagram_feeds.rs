@@ -43,10 +43,6 @@ struct Feed {
     overlap_extensions: Vec<(ChainTag, ChainExtension)>,
     /// The frame of the last attestation if it is deferred, and when it is due.
     deferred_attestation: Option<(Vec<u8>, MonotonicTime)>,
-    /// The `epoch_delay_ms` of the gateway's filter.
-    epoch_delay: Duration,
-    /// Until then, attestations are deferred so that the epoch change has the uplink.
-    epoch_delay_end: MonotonicTime,
 }
 
 impl DatagramFeeds {
@@ -63,37 +59,33 @@ impl DatagramFeeds {
     /// Returns the answer to `datagram` if it is a probe. It keeps no state for `source`.
     pub fn answer_probe(&self, source: SocketAddr, datagram: &[u8]) -> Option<Vec<u8>> {
         let FeedDatagram {
-            body: DatagramBody::Probe(_),
+            body: DatagramBody::Probe([number, ..]),
             token,
         } = FeedDatagram::decode(datagram).ok()?
         else {
             return None;
         };
         let tag = hmac::sign(&self.ticket_key, &codec::encode(&(token, source)));
-        let body = DatagramBody::Ticket(AddressTicket {
-            address: source,
-            tag: tag.as_ref().try_into().ok()?,
-        });
+        let body = DatagramBody::Ticket(
+            number,
+            AddressTicket {
+                address: source,
+                tag: tag.as_ref().try_into().ok()?,
+            },
+        );
         Some(codec::encode(&FeedDatagram { body, token }))
     }
 
-    /// Applies a received `frame` if it sets the route or filter of `link`. An invalid ticket selects TCP.
+    /// Applies a received `frame` if it sets the route of `link`. An invalid ticket selects TCP.
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8]) {
         if !matches!(link, LinkId::Gateway(_)) {
             return;
         }
-        match codec::decode(frame, FEED_REQUEST_SIZE_MAX) {
-            Ok(FeedRequest::SetDatagramRoute(route)) => {
-                self.feeds.entry(link).or_default().route = route.filter(|route| {
-                    let message = codec::encode(&(route.token, route.ticket.address));
-                    hmac::verify(&self.ticket_key, &message, &route.ticket.tag).is_ok()
-                });
-            }
-            Ok(FeedRequest::SetFilter(filter)) => {
-                self.feeds.entry(link).or_default().epoch_delay =
-                    Duration::from_millis(filter.epoch_delay_ms.into());
-            }
-            _ => {}
+        if let Ok(FeedRequest::Configure(settings)) = codec::decode(frame, FEED_REQUEST_SIZE_MAX) {
+            self.feeds.entry(link).or_default().route = settings.route.filter(|route| {
+                let message = codec::encode(&(route.token, route.ticket.address));
+                hmac::verify(&self.ticket_key, &message, &route.ticket.tag).is_ok()
+            });
         }
     }
 
@@ -116,7 +108,6 @@ impl DatagramFeeds {
         };
         let feed = self.feeds.entry(link).or_default();
         let is_standby = feed.route.is_some_and(|route| route.is_standby);
-        let is_epoch_delayed = feed.route.is_some() && now < feed.epoch_delay_end;
         let mut try_charge_fragmentation = || {
             self.fragmentation_budget.try_charge_cost(
                 now,
@@ -129,9 +120,7 @@ impl DatagramFeeds {
                 let overlap_extensions = std::mem::take(&mut feed.overlap_extensions);
                 let chain = feed.chain?;
                 let due = feed.deferred_attestation.take_if(|(_, due_time)| {
-                    !is_epoch_delayed
-                        && (!is_standby || now >= *due_time)
-                        && try_charge_fragmentation()
+                    (!is_standby || now >= *due_time) && try_charge_fragmentation()
                 });
                 let mut bodies =
                     due.map_or_else(Vec::new, |(frame, _)| feed.wrap_fragments(&frame));
@@ -153,20 +142,15 @@ impl DatagramFeeds {
             }
             FeedMessage::Attestation { attestation, .. } => {
                 feed.chain = ChainTag::from_attestation(&attestation);
-                let is_deferred = is_standby || is_epoch_delayed;
                 feed.deferred_attestation =
-                    is_deferred.then(|| (frame.to_vec(), now + STANDBY_DELAY));
-                if is_deferred {
+                    is_standby.then(|| (frame.to_vec(), now + STANDBY_DELAY));
+                if is_standby {
                     Vec::new()
                 } else if feed.route?.includes_attestations && try_charge_fragmentation() {
                     feed.wrap_fragments(frame)
                 } else {
                     return None;
                 }
-            }
-            FeedMessage::CurrentEpoch(_) => {
-                feed.epoch_delay_end = now + feed.epoch_delay;
-                return None;
             }
             _ => return None,
         };

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use qlease_core::feed::SiteUpdate;
-use qlease_core::{Epoch, GrantTree, Height, MonotonicTime, SigningKey, SiteId, TrustBundle};
+use qlease_core::{
+    Closing, Epoch, GrantTree, Height, MonotonicTime, SigningKey, SiteId, TrustBundle,
+};
 use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
 use crate::link::{ClientId, LinkId, Transmit};
@@ -41,6 +43,10 @@ pub(crate) enum LedgerEvent {
     Deadlines(Deadlines),
     /// The encoded feed message of the change that ends `closed_epoch` (R11).
     EpochChanged { closed_epoch: Epoch, frame: Bytes },
+    /// The bundle that a key rotation would now produce.
+    KeysRegistered(TrustBundle),
+    /// This replica's closing, and the bundle that it names. It follows a [`Self::Suspended`] (R11).
+    EpochClosed(TrustBundle, Closing),
     /// A client waits for the receipt of a durable decision (R2).
     ReceiptRequested(Requester, Arc<DecisionRecord>),
     /// A client waits for the status, to which the attester adds its part.

@@ -2,6 +2,7 @@
 
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::delta::DeltaRequest;
+use qlease_core::feed::outline::KeyTag;
 use qlease_core::feed::{FEED_REQUEST_SIZE_MAX, FeedFilter, FeedRequest};
 use qlease_core::{Digest, Epoch, Height, MonotonicTime, ReplicaId, SiteId, WallTime};
 use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatures};
@@ -64,10 +65,11 @@ pub(crate) enum AttesterInput {
     Subscribe {
         link: LinkId,
         site: SiteId,
-        epoch: Epoch,
     },
     SetFilter(LinkId, FeedFilter),
     GetDelta(LinkId, DeltaRequest),
+    GetEpochChange(LinkId, Epoch),
+    GetKey(LinkId, KeyTag),
     GetTime {
         link: LinkId,
         nonce_root: Digest,
@@ -106,17 +108,22 @@ impl Inputs {
                 Err(error) => LedgerInput::MalformedFrame(peer, error).into(),
             },
             LinkId::Gateway(_) => match codec::decode(frame, size_max)? {
-                FeedRequest::Subscribe { site, epoch } => Self {
+                FeedRequest::Subscribe { site } => Self {
                     ledger: Some(LedgerInput::Subscribe(link, site)),
-                    attester: Some(AttesterInput::Subscribe { link, site, epoch }),
+                    attester: Some(AttesterInput::Subscribe { link, site }),
                 },
                 FeedRequest::GetDelta(request) => AttesterInput::GetDelta(link, request).into(),
                 FeedRequest::GetTime { nonce_root } => {
                     AttesterInput::GetTime { link, nonce_root }.into()
                 }
-                FeedRequest::SetFilter(filter) => AttesterInput::SetFilter(link, filter).into(),
                 // The transport applies the route.
-                FeedRequest::SetDatagramRoute(_) => Self::default(),
+                FeedRequest::Configure(settings) => {
+                    AttesterInput::SetFilter(link, settings.filter).into()
+                }
+                FeedRequest::GetEpochChange(epoch) => {
+                    AttesterInput::GetEpochChange(link, epoch).into()
+                }
+                FeedRequest::GetKey(tag) => AttesterInput::GetKey(link, tag).into(),
             },
             LinkId::Client(client) => {
                 LedgerInput::Client(client, codec::decode(frame, size_max)?, None).into()

@@ -149,7 +149,6 @@ impl Node {
         let (reader, mut writer) = self.open_connection(Protocol::Feed, Some(identity)).await;
         let request = FeedRequest::Subscribe {
             site: SiteId::from_name("north"),
-            epoch: Epoch(0),
         };
         writer.write_frame(&codec::encode(&request)).await.unwrap();
         (reader, writer)

@@ -56,11 +56,11 @@ impl FrameRewriter {
     ) -> Option<Vec<Bytes>> {
         match link {
             LinkId::Gateway(_) => {
-                if let FeedRequest::Subscribe { site, epoch } = decode_frame(frame)? {
+                if let FeedRequest::Subscribe { site } = decode_frame(frame)? {
                     self.feeds
                         .lock()
                         .entry(link)
-                        .or_insert_with(|| Feed::new(site, epoch));
+                        .or_insert_with(|| Feed::new(site));
                 }
             }
             _ if behaviours.is_empty() => {}

@@ -1,4 +1,4 @@
-//! A gateway. It has no disk, so it always starts from the first trust bundle.
+//! A gateway. It restarts with its newest trust bundle or, as without a disk, with the first.
 
 use std::any::Any;
 use std::time::Duration;
@@ -103,7 +103,8 @@ impl GatewayProcess {
 
 impl Process for GatewayProcess {
     fn restart(&mut self, _: &mut StepContext, seed: [u8; 32]) -> Result<()> {
-        self.core = Gateway::new(self.site, self.bundle.clone(), seed);
+        let bundle = [&self.bundle, self.core.get_bundle()][usize::from(seed[0] % 2)];
+        self.core = Gateway::new(self.site, bundle.clone(), seed);
         let site_gateways = (0..)
             .zip(GATEWAY_SITES)
             .filter(|(_, site)| to_site_id(*site) == self.site);

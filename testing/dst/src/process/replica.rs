@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context as _, Result};
 use qlease_core::feed::FeedRequest;
 use qlease_core::feed::delta::DeltaRequest;
-use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, ReplicaId, SigningKey, TrustBundle};
+use qlease_core::{ClockReading, Digest, MonotonicTime, ReplicaId, SigningKey, TrustBundle};
 use qlease_registry::{Genesis, ReplicaStatus};
 use qlease_replica::keys::{KeyStore, MemoryKeyStore};
 use qlease_replica::storage::MemoryStorage;
@@ -200,10 +200,9 @@ impl Process for ReplicaProcess {
             for request in [
                 FeedRequest::Subscribe {
                     site: to_site_id(site),
-                    epoch: Epoch(0),
                 },
                 FeedRequest::GetDelta(DeltaRequest::WHOLE_SITE),
-                FeedRequest::SetDatagramRoute(None),
+                FeedRequest::Configure(Default::default()),
             ] {
                 self.handle_input(context, Input::Frame(observer, encode_frame(&request)))?;
             }

@@ -1,7 +1,7 @@
 //! The scripted operator and gateway. The gateway verifies every attestation that it receives.
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{Digest, SiteId, VerifiedAttestation, WallTime};
+use qlease_core::{Digest, Epoch, SiteId, VerifiedAttestation, WallTime};
 use qlease_fixtures::sign_command;
 use qlease_registry::{ClientRequest, ClientResponse, Command, Request, SignedDecision};
 use qlease_replica::{ClientId, ConnectionId, LinkId};
@@ -145,12 +145,20 @@ impl ReplicaCluster {
                     attestation.expect("the extension is valid"),
                 ));
             }
-            FeedMessage::EpochChange(change) if change.next_bundle.epoch > self.bundle.epoch => {
-                self.bundle = change
-                    .verify(&self.bundle)
-                    .expect("the epoch change is valid")
-                    .clone();
+            FeedMessage::CurrentEpoch(epoch) => {
+                for closed_epoch in (self.bundle.epoch.0..epoch.0).map(Epoch) {
+                    self.send_feed_request(index, FeedRequest::GetEpochChange(closed_epoch));
+                }
             }
+            FeedMessage::EpochChange(change) => {
+                if change.next_bundle.epoch == self.bundle.epoch.next() {
+                    let bundle = change
+                        .verify(&self.bundle)
+                        .expect("the epoch change is valid");
+                    self.bundle = bundle.clone();
+                }
+            }
+            FeedMessage::NextBundle { .. } => {}
             message => output.other_feed_messages.push(message),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use qlease_core::feed::FeedRequest;
-use qlease_core::{Digest, Epoch, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle};
+use qlease_core::{Digest, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle};
 use qlease_fixtures::{TestCluster, create_genesis, create_key, create_site};
 use qlease_registry::{GatewayKey, Genesis};
 use qlease_replica::message::PeerMessage;
@@ -125,8 +125,8 @@ impl ReplicaCluster {
             for peer in ALL.map(to_peer) {
                 replica.insert_link(peer.node, LinkId::Replica(peer.replica_id));
             }
-            let (site, epoch) = (to_site_id(0), Epoch(0));
-            self.send_feed_request(index, FeedRequest::Subscribe { site, epoch });
+            let site = to_site_id(0);
+            self.send_feed_request(index, FeedRequest::Subscribe { site });
         }
     }
 

@@ -16,10 +16,7 @@ pub(crate) fn derive_subscriber_key(site: SiteId) -> SigningKey {
 /// Subscribes to `site` on every replica, and discards the messages.
 pub(crate) fn subscribe_to_site(cluster: &LocalCluster, site: SiteId) {
     let bundle = cluster.get_trust_bundle();
-    let request = codec::encode(&FeedRequest::Subscribe {
-        site,
-        epoch: bundle.epoch,
-    });
+    let request = codec::encode(&FeedRequest::Subscribe { site });
     let (sender, mut events) = tokio::sync::mpsc::channel(64);
     let links = bundle.iter_replica_ids().map(|id| {
         let config = LinkConfig {

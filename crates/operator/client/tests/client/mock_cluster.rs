@@ -245,6 +245,7 @@ impl ClusterState {
                 | Request::GetSiteGatewayKeys
                 | Request::GetZoneTable { .. }
                 | Request::GetSiteMap { .. }
+                | Request::GetEpochChange(_)
                 | Request::SignDirectory { .. },
             ) => {
                 unreachable!("only gateways send this request")

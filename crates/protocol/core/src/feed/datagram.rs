@@ -18,8 +18,8 @@ pub const FEED_DATAGRAM_SIZE_MAX: usize = 1200;
 /// The largest frame that [`split_frame`] accepts, in bytes. Every attestation fits.
 pub const FRAGMENTED_FRAME_SIZE_MAX: usize = DATA_FRAGMENT_COUNT * FRAGMENT_SIZE_MAX;
 
-/// The size of a ticket with an IPv6 address, so that no answer is larger than its probe.
-pub const PROBE_PADDING_SIZE: usize = 51;
+/// The size of an answer with an IPv6 address, so that no answer is larger than its probe.
+pub const PROBE_PADDING_SIZE: usize = 52;
 
 /// The number of fragments that restore a frame.
 pub const DATA_FRAGMENT_COUNT: usize = 3;
@@ -43,17 +43,15 @@ pub struct FeedDatagram {
 }
 
 /// The content of a [`FeedDatagram`]. `sequence` counts the datagrams of one connection.
-///
-/// Types 0 and 2 are those of version 0.2. Neither version answers the other's probe.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the descriptions cover the fields")]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum DatagramBody {
-    /// Requests a ticket, and keeps NAT and firewall entries open.
+    /// Requests a ticket, and keeps NAT and firewall entries open. The first byte numbers the probe.
     Probe([u8; PROBE_PADDING_SIZE]) = 4,
-    /// The answer to a probe.
-    Ticket(AddressTicket) = 1,
+    /// The answer to the probe with this number.
+    Ticket(u8, AddressTicket) = 1,
     /// One tick's values: that of the latest attestation, which `chain` names, and those of an overlap.
     Extension {
         sequence: u16,

@@ -8,8 +8,9 @@ use std::time::Duration;
 use qlease_core::feed::delta::{DELTA_HEADER_COUNT_MAX, DeltaSuffix, SiteDelta};
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::{
-    AttestationStatement, DatagramType, Digest, Grant, GrantIndex, GrantTable, GrantTree,
-    HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime, codec,
+    AttestationStatement, DatagramType, Digest, EpochChange, Grant, GrantIndex, GrantTable,
+    GrantTree, HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
+    codec,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Gateway, Outbox};
@@ -52,6 +53,7 @@ pub(crate) struct ScriptedSite {
     next_step_at: MonotonicTime,
     grants: BTreeMap<GrantIndex, Grant>,
     headers: Vec<SiteHeader>,
+    epoch_changes: Vec<EpochChange>,
     pub(crate) gateways: [Gateway; 2],
     feeds: [VecDeque<(MonotonicTime, ReplicaId, FeedMessage)>; 2],
 }
@@ -70,6 +72,7 @@ impl ScriptedSite {
             clock_offset: Duration::ZERO,
             chain_length,
             chains: None,
+            epoch_changes: Vec::new(),
             next_step_at: MonotonicTime::ZERO,
             grants: BTreeMap::new(),
             headers: vec![SiteHeader::create_initial(site_id)],
@@ -151,9 +154,9 @@ impl ScriptedSite {
     }
 
     pub(crate) fn advance_epoch(&mut self, now: MonotonicTime) {
-        let change = self.cluster.advance_epoch();
-        // The replica that connected first is the source of changes.
-        self.publish_message(now, &FeedMessage::EpochChange(change), 1);
+        self.epoch_changes.push(self.cluster.advance_epoch());
+        let announcement = FeedMessage::CurrentEpoch(self.cluster.bundle.epoch);
+        self.publish_message(now, &announcement, self.cluster.bundle.replicas.len());
     }
 
     pub(crate) fn handle_datagram(
@@ -198,6 +201,9 @@ impl ScriptedSite {
         while let Some((replica, request)) = self.gateways[index].poll_feed_request() {
             let message = match request {
                 FeedRequest::GetDelta(request) => self.create_delta(request.size_max),
+                FeedRequest::GetEpochChange(epoch) => {
+                    FeedMessage::EpochChange(self.epoch_changes[epoch.0 as usize].clone())
+                }
                 FeedRequest::GetTime { nonce_root } if !self.is_stalled => {
                     let statement = TimeStatement::new(
                         &self.cluster.bundle,

@@ -64,7 +64,7 @@ impl EpochHistory {
         (epoch < self.get_current_epoch() && !self.copies.contains_key(&epoch)).then_some(epoch)
     }
 
-    pub(crate) fn insert_verified_change(&mut self, closed_epoch: Epoch, encoded: Vec<u8>) {
+    pub(super) fn insert_verified_change(&mut self, closed_epoch: Epoch, encoded: Vec<u8>) {
         self.copies
             .insert(closed_epoch, BTreeMap::from([(ObjectId::MAX, encoded)]));
     }
@@ -74,7 +74,7 @@ impl EpochHistory {
         self.current_bundle = Arc::new(next_bundle);
     }
 
-    pub(crate) fn insert_copy(
+    pub(super) fn insert_copy(
         &mut self,
         closed_epoch: Epoch,
         replica: ReplicaId,

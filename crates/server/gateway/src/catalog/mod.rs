@@ -15,8 +15,8 @@ use indexmap::IndexSet;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::{LeaseQuery, Membership, ObjectId};
 use qlease_core::{
-    ClockReading, Digest, Grant, MerkleTree, MonotonicTime, SignedTime, SiteId, SiteVersion,
-    TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
+    ClockReading, Digest, Epoch, Grant, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId,
+    SiteVersion, TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
 };
 
 pub(crate) use self::documents::Document;
@@ -62,6 +62,12 @@ pub(crate) enum Publication {
     Document(Document),
     /// A batch of nonces that a quorum signed.
     Time(SignedBatch),
+    /// A change from before the gateway's first bundle. It is verified unless it has a `source`.
+    PastEpochChange {
+        closed_epoch: Epoch,
+        source: Option<ReplicaId>,
+        encoded: Vec<u8>,
+    },
     /// The verified change that closes the current epoch.
     EpochChange {
         next_bundle: TrustBundle,
@@ -166,6 +172,14 @@ impl Catalog {
                 self.time_batches.push_back((now, batch));
                 self.time_batch_count += 1;
             }
+            Publication::PastEpochChange {
+                closed_epoch,
+                source,
+                encoded,
+            } => match source {
+                Some(replica) => self.epochs.insert_copy(closed_epoch, replica, encoded),
+                None => self.epochs.insert_verified_change(closed_epoch, encoded),
+            },
             Publication::EpochChange {
                 next_bundle,
                 encoded,

@@ -1,22 +1,24 @@
-//! Fetches the directory, the zone table and the map from the replicas, without I/O.
+//! Fetches the directory, the zone table, the map and past epoch changes from the replicas, without I/O.
 //!
 //! Each replica has at most one request, so a slow one delays no other. Nothing is published without
 //! a quorum's signatures or a certified hash. A response that adds nothing verified costs its replica a
 //! delay for each byte, which limits a Byzantine one to 4 kB/s of the uplink.
 
 mod directory;
+mod epoch_history;
 mod zone_table;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::radio::DocumentQuery;
-use qlease_core::{Backoff, Digest, MonotonicTime, ReplicaId, SiteId, TrustBundle};
+use qlease_core::{Backoff, Digest, Epoch, MonotonicTime, ReplicaId, SiteId, TrustBundle};
 use qlease_registry::{Request, Response};
 
 use self::directory::DirectoryAnswers;
+use self::epoch_history::HistoryFetch;
 use self::zone_table::ZoneAnswers;
-use crate::catalog::{Catalog, Document};
+use crate::catalog::{Catalog, Document, Publication};
 
 /// The delay after a failed or invalid response. A handshake costs about 15 kB of the uplink.
 const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(16));
@@ -42,6 +44,8 @@ pub(crate) struct FetchInputs {
     missing_zone_request_count: u64,
     /// The hash in the certified header, unless the catalog has that map.
     missing_map_hash: Option<Digest>,
+    /// The oldest epoch whose change robots have requested in vain since the last inputs.
+    missing_epoch: Option<Epoch>,
 }
 
 impl FetchInputs {
@@ -57,6 +61,7 @@ impl FetchInputs {
             first_certificate_time: catalog.first_certificate_time,
             missing_zone_request_count: documents.get_missing_zone_request_count(),
             missing_map_hash: catalog.site.get_policy().map_hash.filter(is_missing),
+            missing_epoch: catalog.epochs.take_missing_epoch(),
         }
     }
 }
@@ -66,6 +71,7 @@ enum Subject {
     ZoneTable,
     SiteMap,
     Directory,
+    EpochChange,
 }
 
 #[derive(Debug)]
@@ -83,6 +89,14 @@ struct Source {
     served_zone_request_count: Option<u64>,
 }
 
+impl Source {
+    fn is_ready(&self, now: MonotonicTime) -> bool {
+        self.is_connected
+            && self.pending_subject.is_none()
+            && now >= self.retry_time.max(self.budget_time)
+    }
+}
+
 /// The caller sends each request of [`Self::poll_request`], and passes its result to
 /// [`Self::handle_response`]. It polls again after each result, and at least every 100 ms.
 #[derive(Debug)]
@@ -96,6 +110,8 @@ pub(crate) struct QuorumFetch {
     /// The index of the replica that is asked for the map next. It starts at a random value.
     map_source_index: usize,
     documents: Vec<Document>,
+    history: HistoryFetch,
+    past_changes: Vec<Publication>,
 }
 
 impl QuorumFetch {
@@ -112,6 +128,8 @@ impl QuorumFetch {
         });
         Self {
             sources: sources.collect(),
+            history: HistoryFetch::new(bundle.epoch),
+            past_changes: Vec::new(),
             bundle,
             directories: DirectoryAnswers::default(),
             zone_tables: ZoneAnswers::default(),
@@ -136,6 +154,15 @@ impl QuorumFetch {
         inputs: &FetchInputs,
     ) -> Option<(ReplicaId, Request)> {
         self.follow_epoch(inputs);
+        self.history.record_request(inputs.missing_epoch);
+        let sources = self.bundle.iter_replica_ids().zip(&self.sources);
+        let connected = (sources.filter(|(_, source)| source.is_connected))
+            .map(|(replica, source)| (replica, source.is_ready(now)));
+        let fault_count = self.bundle.get_fault_count_max();
+        if let Some((replica, epoch)) = self.history.poll_request(now, fault_count, connected) {
+            self.sources[usize::from(replica.0)].pending_subject = Some(Subject::EpochChange);
+            return Some((replica, Request::GetEpochChange(epoch)));
+        }
         let source_count = self.sources.len();
         let indexes = (0..source_count).map(|index| (index + self.map_source_index) % source_count);
         let (replica, subject) = indexes
@@ -156,6 +183,7 @@ impl QuorumFetch {
                 self.next_map_time = now + MAP_HEDGE_DELAY;
                 Request::GetSiteMap { site }
             }
+            Subject::EpochChange => return None,
             Subject::Directory => Request::SignDirectory {
                 known_version: self.directories.get_version(replica),
             },
@@ -172,6 +200,7 @@ impl QuorumFetch {
         response: Option<Response>,
     ) {
         self.follow_epoch(inputs);
+        self.history.record_request(inputs.missing_epoch);
         let source = &mut self.sources[usize::from(replica.0)];
         let Some(subject) = source.pending_subject.take() else {
             return;
@@ -182,6 +211,7 @@ impl QuorumFetch {
             Subject::ZoneTable => source.next_zone_time = now + ZONE_INTERVAL_MIN,
             Subject::SiteMap => self.next_map_time = now,
             Subject::Directory => source.last_directory_time = Some(now),
+            Subject::EpochChange => {}
         }
         let is_valid = match (subject, response) {
             (Subject::ZoneTable, Some(Response::ZoneTable(None)))
@@ -210,6 +240,23 @@ impl QuorumFetch {
                     .extend(is_valid.then_some(Document::SiteMap(hash, map)));
                 is_valid
             }
+            (Subject::EpochChange, response) => {
+                let change = match response {
+                    Some(Response::EpochChanges(changes)) => <[_; 1]>::try_from(changes).ok(),
+                    _ => None,
+                };
+                let (change, fault_count) = (
+                    change.map(|[change]| change),
+                    self.bundle.get_fault_count_max(),
+                );
+                (self.history).handle_answer(
+                    now,
+                    fault_count,
+                    replica,
+                    change,
+                    &mut self.past_changes,
+                )
+            }
             // No connection changes when the replica has recovered, so nothing would end a backoff.
             (_, Some(Response::Unavailable(_))) => {
                 source.backoff.reset();
@@ -228,9 +275,10 @@ impl QuorumFetch {
         }
     }
 
-    /// Removes the documents that the catalog should serve.
-    pub(crate) fn drain_documents(&mut self) -> impl Iterator<Item = Document> {
-        self.documents.drain(..)
+    /// Removes what the catalog should serve.
+    pub(crate) fn drain_publications(&mut self) -> impl Iterator<Item = Publication> {
+        let documents = self.documents.drain(..).map(Publication::Document);
+        documents.chain(self.past_changes.drain(..))
     }
 
     fn choose_subject(
@@ -240,10 +288,9 @@ impl QuorumFetch {
         replica: ReplicaId,
     ) -> Option<Subject> {
         let source = &self.sources[usize::from(replica.0)];
-        let is_ready = source.is_connected
-            && source.pending_subject.is_none()
-            && now >= source.retry_time.max(source.budget_time);
-        let start_time = inputs.first_certificate_time.filter(|_| is_ready)?;
+        let start_time = inputs
+            .first_certificate_time
+            .filter(|_| source.is_ready(now))?;
         let has_started = now >= start_time + CONNECTION_SPACING * replica.0.into();
         let request_count = inputs.missing_zone_request_count;
         if source.served_zone_request_count != Some(request_count)

@@ -219,7 +219,7 @@ impl FeedDriver {
             if let Some(link) = &mut feed.link
                 && now >= link.get_keepalive_time(self.subscriber.get_state(replica))
             {
-                link.send_request(now, &self.subscriber.get_route_request(replica));
+                link.send_request(now, &self.subscriber.get_settings_request(replica));
             }
         }
         let mut publications = std::iter::from_fn(|| self.subscriber.poll_publication()).peekable();

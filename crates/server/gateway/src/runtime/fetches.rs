@@ -14,7 +14,6 @@ use tokio::time::sleep;
 
 use super::Shared;
 use super::replica_connection::{ConnectionPool, create_client_endpoint};
-use crate::catalog::Publication;
 use crate::fetch::{FetchInputs, QuorumFetch};
 
 /// How often the catalog is read for new work.
@@ -42,9 +41,9 @@ impl ReplicaClient {
             if let Some((replica, response)) = result {
                 fetch.handle_response(now, &read_inputs(), replica, response);
             }
-            for document in fetch.drain_documents() {
+            for publication in fetch.drain_publications() {
                 let mut catalog = self.shared.catalog.write();
-                catalog.apply_publication(now, Publication::Document(document));
+                catalog.apply_publication(now, publication);
             }
             let inputs = read_inputs();
             for replica in inputs.bundle.iter_replica_ids() {

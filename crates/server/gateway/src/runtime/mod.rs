@@ -2,7 +2,6 @@
 
 mod bundle_store;
 mod contacts;
-mod epoch_history;
 mod feed_link;
 mod feeds;
 mod fetches;
@@ -315,12 +314,6 @@ fn spawn_replica_clients(
         client.shared.clone(),
         operator_keys,
         gateway_keys,
-    ));
-    tasks.spawn(epoch_history::fetch_requested_changes(
-        client.shared.clone(),
-        client.addresses.to_vec(),
-        client.identity.clone(),
-        bundle.epoch,
     ));
     let fetch = QuorumFetch::new(Arc::new(bundle.clone()), generate_random_bytes());
     tasks.spawn(client.fetch_documents(fetch));

@@ -19,14 +19,13 @@ use tokio_util::task::AbortOnDropHandle;
 /// The time for a response to begin, or to advance, on a congested intercontinental link.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Ends a response that a faulty replica trickles. Seven batches of epoch changes, 250 kB each, take
-/// half of it at 0.5 Mbit/s.
-pub(super) const TRANSFER_DURATION_MAX: Duration = Duration::from_secs(60);
+/// Ends a response that a faulty replica trickles. Seven maps take a quarter of it at 0.5 Mbit/s.
+const TRANSFER_DURATION_MAX: Duration = Duration::from_secs(60);
 
 /// How often a waiting request samples the progress of its response.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Fits a map, which is larger than a signed directory or a zone table, and the fingerprints of all operators.
+/// Fits a map, which is larger than a signed directory, a zone table or an epoch change, and the fingerprints of all operators.
 const POOLED_RESPONSE_SIZE_MAX: usize =
     SITE_MAP_SIZE_MAX + OPERATOR_COUNT_MAX * size_of::<Digest>();
 
@@ -120,23 +119,15 @@ impl IdleConnection {
     }
 }
 
-pub(super) struct ReplicaConnection {
+struct ReplicaConnection {
     reader: MonitoredReader,
     progress: ProgressMonitor,
     writer: FrameWriter,
 }
 
 impl ReplicaConnection {
-    pub(super) async fn open(endpoint: &Endpoint, response_size_max: usize) -> FetchResult<Self> {
-        Self::open_monitored(endpoint, response_size_max, ProgressMonitor::default()).await
-    }
-
-    /// Like [`Self::open`], and reports partial responses to `progress`.
-    pub(super) async fn open_monitored(
-        endpoint: &Endpoint,
-        response_size_max: usize,
-        progress: ProgressMonitor,
-    ) -> FetchResult<Self> {
+    async fn open(endpoint: &Endpoint, response_size_max: usize) -> FetchResult<Self> {
+        let progress = ProgressMonitor::default();
         let connection = connect(endpoint).await?;
         connection.delay_keepalive()?;
         let (reader, writer) = connection.split(response_size_max);
@@ -148,16 +139,7 @@ impl ReplicaConnection {
     }
 
     /// After an error, the connection must be dropped.
-    pub(super) async fn send_request(&mut self, request: Request) -> FetchResult<Response> {
-        self.send_request_with_timeout(request, TRANSFER_DURATION_MAX)
-            .await
-    }
-
-    pub(super) async fn send_request_with_timeout(
-        &mut self,
-        request: Request,
-        response_timeout: Duration,
-    ) -> FetchResult<Response> {
+    async fn send_request(&mut self, request: Request) -> FetchResult<Response> {
         let exchange = async {
             let frame = codec::encode(&ClientRequest { id: 0, request });
             self.writer.write_frame(&frame).await?;
@@ -165,7 +147,7 @@ impl ReplicaConnection {
         };
         let frame = tokio::select! {
             biased;
-            result = timeout(response_timeout, exchange) => result??,
+            result = timeout(TRANSFER_DURATION_MAX, exchange) => result??,
             () = wait_for_stall(&self.progress) => {
                 return Err(format!("response has not advanced for {REQUEST_TIMEOUT:?}").into());
             }

@@ -1,15 +1,12 @@
-//! Measures one connection's UDP path, and derives the route that its [`FeedState`] requires.
+//! Probes one connection's UDP path, and times the repairs of its lost attestations.
 
 use std::time::Duration;
 
 use qlease_core::feed::datagram::{
-    ChainTag, DatagramBody, DatagramRoute, FeedDatagram, FeedToken, FrameAssembler,
-    PROBE_PADDING_SIZE,
+    ChainTag, DatagramBody, FeedDatagram, FeedToken, FrameAssembler, PROBE_PADDING_SIZE,
 };
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{ChainExtension, MonotonicTime};
-
-use super::state::FeedState;
 
 /// The time between probes doubles from this value.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(500);
@@ -21,17 +18,7 @@ const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(8);
 /// stall puts the probes of all gateways in phase.
 const PROBE_JITTER_STEP: Duration = Duration::from_millis(16);
 
-/// A ticket does not name its probe, so it gives no round trip if two probes are closer than this.
-const TIMED_PROBE_SPACING_MIN: Duration = Duration::from_secs(4);
-
-/// How long after a lost datagram attestations come with parity. At 0.1%, a loss occurs every 25 s.
-pub(super) const PARITY_DURATION: Duration = Duration::from_secs(300);
-
-/// From this round trip on, one retransmission exceeds the renewal budget, so parity does not wait
-/// for a first loss.
-const PARITY_ROUND_TRIP_MIN: Duration = Duration::from_millis(80);
-
-/// The first timeout of a repair, below and from [`PARITY_ROUND_TRIP_MIN`]. A full queue drops
+/// The first timeout of a repair, on a short path and on a long one. A full queue drops
 /// several fragments of one attestation, which parity cannot restore (`journal/feed-repair.md`).
 const SHORT_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(100);
 const LONG_PATH_REPAIR_TIMEOUT: Duration = Duration::from_millis(300);
@@ -46,21 +33,16 @@ const FRAGMENT_RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 pub(super) struct DatagramPath {
     pub(super) token: FeedToken,
     pub(super) assembler: FrameAssembler,
-    pub(super) requested_route: Option<DatagramRoute>,
     /// The last chain value in a datagram, if it belongs to no known attestation.
     pub(super) unknown_value: Option<(ChainTag, ChainExtension)>,
     /// Whether a fragment has arrived since the last repair started.
     has_fragment: bool,
     probes: Backoff,
     early_probes: TokenBucket,
-    unanswered_probe_time: Option<MonotonicTime>,
-    pub(super) first_unanswered_time: Option<MonotonicTime>,
-    /// The times of the last two probes, oldest first.
-    probe_times: [Option<MonotonicTime>; 2],
-    /// Whether some probe was answered within [`PARITY_ROUND_TRIP_MIN`].
-    has_short_round_trip: bool,
+    probe_number: u8,
+    /// When the probe with `probe_number` was sent, unless it is answered.
+    open_probe_time: Option<MonotonicTime>,
     last_sequence: u16,
-    last_loss_time: Option<MonotonicTime>,
     repairs: Backoff,
     fragment_retries: Backoff,
 }
@@ -99,34 +81,36 @@ impl DatagramPath {
         {
             return None;
         }
-        self.unanswered_probe_time = Some(now);
-        self.first_unanswered_time.get_or_insert(now);
-        self.probe_times = [self.probe_times[1], Some(now)];
+        self.open_probe_time = Some(now);
+        self.probe_number = self.probe_number.wrapping_add(1);
         Some(FeedDatagram {
-            body: DatagramBody::Probe([0; PROBE_PADDING_SIZE]),
+            body: DatagramBody::Probe([self.probe_number; PROBE_PADDING_SIZE]),
             token: self.token,
         })
     }
 
-    /// Returns whether a probe was unanswered.
-    pub(super) fn record_ticket(&mut self, now: MonotonicTime) -> bool {
-        let probe_time = self.unanswered_probe_time.take();
-        self.has_short_round_trip |=
-            probe_time.is_some_and(|time| now < time + PARITY_ROUND_TRIP_MIN);
-        probe_time.is_some()
-    }
-
-    /// Returns the round trip of a ticket that arrives at `now`, unless its probe is ambiguous.
-    pub(super) fn measure_round_trip(&self, now: MonotonicTime) -> Option<Duration> {
-        let (previous_time, probe_time) = (self.probe_times[0]?, self.probe_times[1]?);
-        (probe_time >= previous_time + TIMED_PROBE_SPACING_MIN)
-            .then(|| now.saturating_duration_since(probe_time))
-    }
-
-    pub(super) fn record_sequence(&mut self, now: MonotonicTime, sequence: u16) {
-        if sequence != std::mem::replace(&mut self.last_sequence, sequence).wrapping_add(1) {
-            self.last_loss_time = Some(now);
+    /// If the replica has only stalled, its first message on TCP then causes the probe that restores the route.
+    pub(super) fn schedule_early_probe(&mut self, now: MonotonicTime) {
+        if (self.early_probes).try_charge_cost(now, PROBE_INTERVAL_MAX, PROBE_INTERVAL_MAX) {
+            self.probes.next_time = now;
         }
+    }
+
+    pub(super) fn is_probe_open(&self) -> bool {
+        self.open_probe_time.is_some()
+    }
+
+    /// Returns the round trip, if `number` is that of the last probe.
+    pub(super) fn record_ticket(&mut self, now: MonotonicTime, number: u8) -> Option<Duration> {
+        let probe_time = self
+            .open_probe_time
+            .take_if(|_| number == self.probe_number)?;
+        Some(now.saturating_duration_since(probe_time))
+    }
+
+    /// Records the `sequence` of a datagram, and returns whether the one before it is missing.
+    pub(super) fn detect_loss(&mut self, sequence: u16) -> bool {
+        sequence != std::mem::replace(&mut self.last_sequence, sequence).wrapping_add(1)
     }
 
     pub(super) fn record_fragment(&mut self) {
@@ -134,9 +118,8 @@ impl DatagramPath {
         self.fragment_retries.interval = Duration::ZERO;
     }
 
-    pub(super) fn has_recent_loss(&self, now: MonotonicTime, duration: Duration) -> bool {
-        self.last_loss_time
-            .is_some_and(|time| now < time + duration)
+    pub(super) fn drops_fragments(&self, now: MonotonicTime) -> bool {
+        now < self.fragment_retries.next_time
     }
 
     /// Returns whether the last repair has timed out, so that another may start. One that `is_urgent`
@@ -145,10 +128,11 @@ impl DatagramPath {
     pub(super) fn try_start_repair(
         &mut self,
         now: MonotonicTime,
+        is_short_path: bool,
         is_urgent: bool,
         queue_delay: Duration,
     ) -> bool {
-        let timeout_min = if self.has_short_round_trip {
+        let timeout_min = if is_short_path {
             SHORT_PATH_REPAIR_TIMEOUT
         } else {
             LONG_PATH_REPAIR_TIMEOUT
@@ -183,34 +167,5 @@ impl DatagramPath {
 
     pub(super) fn finish_repair(&mut self) {
         self.repairs.interval = Duration::ZERO;
-    }
-
-    /// Sets `requested_route`, and returns whether it has changed.
-    pub(super) fn update_route(
-        &mut self,
-        now: MonotonicTime,
-        state: FeedState,
-        is_uplink_lossy: bool,
-    ) -> bool {
-        let needs_parity = !self.has_short_round_trip
-            || is_uplink_lossy
-            || self.has_recent_loss(now, PARITY_DURATION);
-        let route = state.get_ticket().map(|ticket| DatagramRoute {
-            token: self.token,
-            ticket,
-            includes_attestations: needs_parity && now >= self.fragment_retries.next_time,
-            is_standby: state.is_standby(),
-        });
-        let has_changed = std::mem::replace(&mut self.requested_route, route) != route;
-        // If the replica has only stalled, its first message on TCP causes the probe that restores the route.
-        if has_changed
-            && route.is_none()
-            && self
-                .early_probes
-                .try_charge_cost(now, PROBE_INTERVAL_MAX, PROBE_INTERVAL_MAX)
-        {
-            self.probes.next_time = now;
-        }
-        has_changed
     }
 }

@@ -1,7 +1,8 @@
-//! Requests the deltas that [`SiteSync`](super::site_sync::SiteSync) lacks, and publishes its progress.
+//! Passes updates and deltas to [`SiteSync`](super::site_sync::SiteSync), requests what it lacks, and
+//! publishes its progress.
 
 use qlease_core::feed::delta::SiteDelta;
-use qlease_core::feed::{FeedRequest, UPDATE_SIZE_MAX};
+use qlease_core::feed::{FeedRequest, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::{MonotonicTime, ReplicaId};
 
 use super::download::{Priority, SourceCandidate};
@@ -27,16 +28,35 @@ impl Subscriber {
             Vec::from_iter(
                 replicas
                     .iter()
-                    .map(|&replica| self.describe_source(replica)),
+                    .map(|&replica| self.describe_source(now, replica)),
             ),
             self.bundle.get_fault_count_max(),
-            self.compute_queue_delay(),
+            self.uplink.estimate_uplink(now).queue_delay,
         );
         if let Some((replica, request)) = request {
             let expected = &mut self.feeds[usize::from(replica.0)].connection.expected;
             expected.expect_delta(request.size_max as usize);
             (self.requests).push_back((replica, FeedRequest::GetDelta(request)));
         }
+    }
+
+    pub(super) fn handle_update(
+        &mut self,
+        now: MonotonicTime,
+        replica: ReplicaId,
+        update: SiteUpdate,
+    ) -> Result<(), FeedError> {
+        if self.site_sync.count_other_senders(replica, &update) == self.bundle.get_fault_count_max()
+        {
+            // Faulty replicas can confirm a later version first. The certificate then credits both.
+            if update.header.version == self.credited_version.next() {
+                let size = borsh::object_length(&update).unwrap_or(0);
+                self.credit_versions(update.header.version, size);
+            }
+            (self.publications).push_back(Publication::Committed(update.clone()));
+        }
+        self.site_sync.insert_update(replica, update);
+        self.advance_site(now)
     }
 
     /// Handles a delta, or else the size that `replica` requires for it.
@@ -47,8 +67,11 @@ impl Subscriber {
         answer: Result<SiteDelta, u32>,
     ) -> Result<(), FeedError> {
         let duration = self.download.record_answer(now, replica);
-        let delays = &mut self.feeds[usize::from(replica.0)].delays;
-        delays.record_answer_time(duration.ok_or(FeedError::UnexpectedDelta)?);
+        (self.uplink).record_round_trip(
+            replica,
+            duration.ok_or(FeedError::UnexpectedDelta)?,
+            false,
+        );
         let is_useful = match answer {
             Ok(delta) => self.site_sync.insert_delta(replica, delta),
             Err(required_size) => {
@@ -102,7 +125,7 @@ impl Subscriber {
         match (self.site_sync.find_missing_delta(), step) {
             (None, _) => self.download.finish_download(),
             (Some((priority, _)), Step::Delta(replica, index_count)) => {
-                let source = self.describe_source(replica);
+                let source = self.describe_source(now, replica);
                 (self.download).record_progress(now, source, index_count, priority);
             }
             (Some(_), Step::Updates(_)) => {}
@@ -113,10 +136,10 @@ impl Subscriber {
         }
     }
 
-    fn describe_source(&self, replica: ReplicaId) -> SourceCandidate {
+    fn describe_source(&self, now: MonotonicTime, replica: ReplicaId) -> SourceCandidate {
         SourceCandidate {
             replica,
-            round_trip: self.feeds[usize::from(replica.0)].delays.round_trip_min,
+            round_trip: self.uplink.estimate_path(now, replica).round_trip_min,
         }
     }
 }

@@ -1,22 +1,23 @@
-//! Follows epoch changes (R11) with one copy of each on the uplink (`journal/feed-states.md`).
+//! Follows epoch changes (R11).
 //!
-//! Every replica announces its epoch, and only a source sends the changes. If a quorum is ahead of
-//! the gateway for too long, f more replicas become sources.
+//! A connected gateway [assembles](super::next_bundle) each change. One that has missed the closings
+//! requests whole changes, from one replica at a time.
 
 use std::time::Duration;
 
-use qlease_core::feed::{EPOCH_WINDOW, FeedMessage};
+use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{Epoch, EpochChange, MonotonicTime, ReplicaId, codec};
 
+use super::next_bundle::{KEY_CREDIT_BYTES, NextBundle};
 use super::{AttestationLog, FeedError, Subscriber, is_certified, select_largest};
 use crate::catalog::Publication;
 
-/// The time that a source has for the first change. Behind 2 Mbit/s, two gateways' copies and the new
-/// attestations take 600 ms without a loss, and further copies would only lengthen that.
-const FIRST_CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the remaining closings may take after f + 1 replicas have announced the next epoch. It covers
+/// a retransmission, which a whole change would only delay.
+const CLOSING_TIMEOUT: Duration = Duration::from_millis(400);
 
-/// What each change adds to the source's time, and what TCP's slow start adds for several.
-const CHANGE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The time for a whole change. It doubles twice from the request to source f + 1 on, which is correct.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long the closed epoch's last certificate stays on offer while the new epoch has none. A robot
 /// that is refused instead has only 750 ms of its lease left.
@@ -24,10 +25,11 @@ const CERTIFICATE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Default)]
 pub(super) struct FeedEpoch {
-    pub(super) is_source: bool,
     pub(super) announced: Option<Epoch>,
     /// The last attestation, unless it is verified. Its datagrams can overtake the announcement of its epoch.
     pub(super) unverified_attestation: Option<FeedMessage>,
+    /// When it was asked for a change that it has not sent.
+    pub(super) change_request_time: Option<MonotonicTime>,
 }
 
 impl FeedEpoch {
@@ -36,11 +38,32 @@ impl FeedEpoch {
     }
 }
 
+/// The state of a gateway that is behind the replicas' epoch.
+#[derive(Debug, Default)]
+pub(super) struct CatchUp {
+    pub(super) next_request_time: Option<MonotonicTime>,
+    is_waiting: bool,
+    timeout_count: usize,
+}
+
 impl Subscriber {
-    pub(super) fn handle_epoch_change(
+    pub(super) fn handle_whole_change(
         &mut self,
         now: MonotonicTime,
         sender: ReplicaId,
+        change: &EpochChange,
+    ) -> Result<(), FeedError> {
+        self.handle_epoch_change(now, change)?;
+        self.feeds[usize::from(sender.0)]
+            .connection
+            .epoch
+            .change_request_time = None;
+        Ok(())
+    }
+
+    pub(super) fn handle_epoch_change(
+        &mut self,
+        now: MonotonicTime,
         change: &EpochChange,
     ) -> Result<(), FeedError> {
         let epoch = change.next_bundle.epoch;
@@ -60,26 +83,17 @@ impl Subscriber {
         // R11: nothing that was signed in the closed epoch is extended again.
         self.time_batcher.requeue_open_batch();
         self.site_sync.retain_certified_hashes(|_| false);
-        let credit = self.get_signature_credit();
+        let credit = self.get_signature_credit() + KEY_CREDIT_BYTES;
         for feed in &mut self.feeds {
             feed.budget.add_credit(credit);
             feed.attestations = AttestationLog::default();
         }
-        let is_behind = self.count_missing_changes() > 0;
-        self.epoch_deadline = self
-            .epoch_deadline
-            .filter(|_| is_behind)
-            .map(|deadline| deadline + CHANGE_TIMEOUT);
+        (self.catch_up.next_request_time, self.catch_up.is_waiting) = (None, false);
+        self.next_bundle = NextBundle::new(&self.bundle);
+        self.choose_outline(now);
         for replica in self.bundle.iter_replica_ids() {
             let feed = &mut self.feeds[usize::from(replica.0)].connection.epoch;
-            let attestation = feed.unverified_attestation.take();
-            let is_spare = replica != sender && !is_behind;
-            // A new subscription also moves a source's window.
-            if feed.is_source && (is_spare || epoch.0.is_multiple_of(EPOCH_WINDOW / 2)) {
-                feed.is_source = !is_spare;
-                self.send_subscription(replica);
-            }
-            if let Some(attestation) = attestation {
+            if let Some(attestation) = feed.unverified_attestation.take() {
                 // After an invalid one, the next chain value causes a repair.
                 self.handle_message(now, replica, attestation).ok();
             }
@@ -87,55 +101,47 @@ impl Subscriber {
         Ok(())
     }
 
-    pub(super) fn update_epoch_sources(&mut self, now: MonotonicTime) {
-        if self
-            .epoch_deadline
-            .take_if(|deadline| *deadline <= now)
-            .is_some()
-        {
-            for _ in 0..self.bundle.get_fault_count_max() {
-                self.add_epoch_source(Some(self.bundle.epoch.next()));
-            }
-        }
-        self.ensure_epoch_source();
-        let missing_count = self.count_missing_changes();
-        let timeout = FIRST_CHANGE_TIMEOUT + CHANGE_TIMEOUT * u32::from(missing_count > 1);
-        let deadline = self.epoch_deadline.unwrap_or(now + timeout);
-        self.epoch_deadline = (missing_count > 0).then_some(deadline);
-    }
-
-    /// The first replica that connects becomes the source, and is usually the nearest.
-    pub(super) fn ensure_epoch_source(&mut self) {
-        if !self
-            .feeds
-            .iter()
-            .any(|feed| feed.connection.epoch.is_source)
-        {
-            self.add_epoch_source(None);
-        }
-    }
-
-    fn add_epoch_source(&mut self, announced_min: Option<Epoch>) {
-        let candidate = (0..).zip(&mut self.feeds).find(|(_, feed)| {
-            let epoch = &feed.connection.epoch;
-            feed.state.is_connected() && !epoch.is_source && epoch.announced >= announced_min
-        });
-        if let Some((index, feed)) = candidate {
-            feed.connection.epoch.is_source = true;
-            match announced_min {
-                Some(_) => self.send_subscription(ReplicaId(index)),
-                None => self.queue_subscription(ReplicaId(index)),
-            }
-        }
-    }
-
-    /// Counts the changes up to the epoch that a quorum has announced.
-    fn count_missing_changes(&self) -> u32 {
+    /// Requests the next change if a correct replica is in a later epoch. Without a quorum of connections
+    /// any replica suffices, as for a diagnosis of one feed.
+    pub(super) fn request_due_change(&mut self, now: MonotonicTime) {
+        let (epoch, fault_count) = (self.bundle.epoch, self.bundle.get_fault_count_max());
+        let has_quorum = self.count_connected_feeds() >= self.bundle.get_quorum_size();
         let epochs = self
             .feeds
             .each_ref()
             .map(|feed| feed.connection.epoch.announced);
-        let quorum_epoch = select_largest(epochs, self.bundle.get_quorum_size());
-        quorum_epoch.map_or(0, |epoch| epoch.0.saturating_sub(self.bundle.epoch.0))
+        let announced = select_largest(epochs, 1 + fault_count * usize::from(has_quorum));
+        if announced <= Some(epoch) {
+            self.catch_up = CatchUp::default();
+            return;
+        }
+        let can_assemble = announced == Some(epoch.next()) && self.has_closing();
+        let due_time = now + CLOSING_TIMEOUT * u32::from(can_assemble);
+        if now < *self.catch_up.next_request_time.get_or_insert(due_time) {
+            return;
+        }
+        let catch_up = &mut self.catch_up;
+        catch_up.timeout_count += usize::from(std::mem::replace(&mut catch_up.is_waiting, true));
+        let factor = 1
+            << catch_up
+                .timeout_count
+                .saturating_sub(fault_count - 1)
+                .min(2);
+        catch_up.next_request_time = Some(now + CHANGE_TIMEOUT * factor);
+        let sources = (0..).map(ReplicaId).zip(&mut self.feeds);
+        let source = sources
+            .filter(|(_, feed)| feed.connection.epoch.announced > Some(epoch))
+            .min_by_key(|(replica, feed)| {
+                let round_trip = self.uplink.estimate_path(now, *replica).round_trip_min;
+                (
+                    feed.connection.epoch.change_request_time,
+                    round_trip.unwrap_or(Duration::MAX),
+                )
+            });
+        if let Some((replica, feed)) = source {
+            feed.connection.epoch.change_request_time = Some(now);
+            feed.connection.expected.change_count += 1;
+            (self.requests).push_back((replica, FeedRequest::GetEpochChange(epoch)));
+        }
     }
 }

@@ -10,20 +10,22 @@ mod deltas;
 mod download;
 mod draft;
 mod epochs;
-mod filters;
+mod next_bundle;
+mod policy;
+mod settings;
 mod site_sync;
-mod standby;
 mod state;
 mod suspension;
 mod time_batcher;
 mod transport;
+mod uplink;
 mod violation;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
-use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest, FeedSettings};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     Digest, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion, TimeNonce, TrustBundle,
@@ -34,13 +36,15 @@ use self::attestations::AttestationLog;
 use self::budget::Budget;
 use self::datagrams::DatagramPath;
 use self::download::Download;
-use self::epochs::FeedEpoch;
+use self::epochs::{CatchUp, FeedEpoch};
+use self::next_bundle::{FeedOutlines, NextBundle};
+use self::settings::StandbyMonitor;
 use self::site_sync::SiteSync;
-use self::standby::FeedDelays;
 use self::state::FeedEvent;
 pub(crate) use self::state::FeedState;
 use self::suspension::SuspensionBackoff;
 use self::time_batcher::TimeBatcher;
+use self::uplink::UplinkEstimator;
 use self::violation::ExpectedMessages;
 pub use self::violation::Violation;
 use crate::catalog::Publication;
@@ -103,7 +107,11 @@ struct Feed {
     state: FeedState,
     connection: Connection,
     attestations: AttestationLog,
-    delays: FeedDelays,
+    outlines: FeedOutlines,
+    /// When the feed last ended a standby by lagging.
+    lagged_at: Option<MonotonicTime>,
+    /// The last time at which the feed was on standby.
+    standby_time: Option<MonotonicTime>,
     suspensions: SuspensionBackoff,
     budget: Budget,
     /// Until then the feed stays on TCP, and its datagrams are ignored.
@@ -116,8 +124,8 @@ struct Connection {
     path: DatagramPath,
     epoch: FeedEpoch,
     expected: ExpectedMessages,
-    /// The last filter that was requested.
-    filter: FeedFilter,
+    /// What the replica was last asked for.
+    settings: FeedSettings,
     /// When the replica is asked to sign the open time batch, if that still lacks a quorum.
     time_request_at: Option<MonotonicTime>,
     /// The root of the last time request, and when it was sent.
@@ -130,8 +138,8 @@ struct Connection {
 pub(crate) struct Subscriber {
     site: SiteId,
     bundle: TrustBundle,
-    /// When more replicas are asked for the epoch changes that a quorum has announced.
-    epoch_deadline: Option<MonotonicTime>,
+    next_bundle: NextBundle,
+    catch_up: CatchUp,
     /// The last suspension, or the last fresh quorum since then.
     last_quorum_time: MonotonicTime,
     /// Until then, `publications` wait for the first certificate of the new epoch.
@@ -144,14 +152,8 @@ pub(crate) struct Subscriber {
     tick_credit_time: Option<MonotonicTime>,
     repair_budget: TokenBucket,
     idle_timeout: Duration,
-    /// Until then, the uplink counts as congested.
-    throttle_deadline: Option<MonotonicTime>,
-    /// Whether the filters defer the first attestations of an epoch.
-    has_epoch_delays: bool,
-    next_standby_time: MonotonicTime,
-
-    /// Since when the active quorum of a standby lags.
-    lag_start_time: Option<MonotonicTime>,
+    uplink: UplinkEstimator,
+    standby: StandbyMonitor,
     /// Secret. It advances with each token.
     token_seed: Digest,
     probes: VecDeque<(ReplicaId, Vec<u8>)>,
@@ -163,18 +165,16 @@ impl Subscriber {
     pub(crate) fn new(site: SiteId, bundle: TrustBundle, seed: [u8; 32]) -> Self {
         Self {
             site,
-            epoch_deadline: None,
+            next_bundle: NextBundle::new(&bundle),
+            catch_up: CatchUp::default(),
             last_quorum_time: MonotonicTime::ZERO,
             publication_deadline: None,
             repair_budget: TokenBucket::default(),
             idle_timeout: IDLE_TIMEOUT_MIN,
             credited_version: SiteVersion::default(),
             tick_credit_time: None,
-            next_standby_time: MonotonicTime::ZERO,
-            throttle_deadline: None,
-            has_epoch_delays: false,
-
-            lag_start_time: None,
+            uplink: UplinkEstimator::new(&bundle),
+            standby: StandbyMonitor::default(),
             token_seed: Digest(seed),
             probes: VecDeque::new(),
             bundle,
@@ -195,15 +195,19 @@ impl Subscriber {
         self.token_seed = Digest::compute("qlease/feed-token", &self.token_seed);
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
         connection.path = DatagramPath::new(self.token_seed.get_prefix());
-        connection.expected.epoch = self.bundle.epoch;
         connection.time_request_at = self
             .time_batcher
             .get_open_root()
             .map(|_| MonotonicTime::ZERO);
-        self.update_filter(replica);
+        // A replica that catches up would otherwise send the versions that the gateway has.
+        let version = self.site_sync.get_version();
+        if version > SiteVersion(0) {
+            connection.settings.filter.version_min = version;
+            (self.requests).push_back((replica, self.get_settings_request(replica)));
+        }
         // Credit for this one would reward a replica that keeps closing its connection.
-        self.queue_subscription(replica);
-        self.ensure_epoch_source();
+        let site = self.site;
+        (self.requests).push_back((replica, FeedRequest::Subscribe { site }));
     }
 
     pub(crate) fn handle_disconnected(&mut self, replica: ReplicaId) {
@@ -238,6 +242,7 @@ impl Subscriber {
             let previous = std::mem::take(&mut feed.connection).expected;
             feed.connection.expected = previous.create_successor();
             self.download.cancel_request(replica);
+            self.uplink.reset_path(replica);
         }
     }
 
@@ -294,7 +299,8 @@ impl Subscriber {
                 match result {
                     Ok(header_hash) => {
                         feed.connection.path.finish_repair();
-                        feed.delays.record_value(now, feed.get_expiry(header_hash));
+                        self.uplink
+                            .record_value(now, replica, feed.get_expiry(header_hash), false);
                     }
                     Err(_) => self.repair_feed(now, replica),
                 }
@@ -313,19 +319,7 @@ impl Subscriber {
                 result => result?,
             },
             FeedMessage::Update(update) => {
-                if self.site_sync.count_other_senders(replica, &update)
-                    == self.bundle.get_fault_count_max()
-                {
-                    // Faulty replicas can confirm a later version first. The certificate then credits both.
-                    if update.header.version == self.credited_version.next() {
-                        let size = borsh::object_length(&update).unwrap_or(0);
-                        self.credit_versions(update.header.version, size);
-                    }
-                    self.publications
-                        .push_back(Publication::Committed(update.clone()));
-                }
-                self.site_sync.insert_update(replica, update);
-                return self.advance_site(now);
+                return self.handle_update(now, replica, update);
             }
             FeedMessage::Delta(delta) => return self.handle_delta(now, replica, Ok(delta)),
             FeedMessage::NoDelta { required_size } => {
@@ -335,15 +329,14 @@ impl Subscriber {
                 return self.handle_time(now, replica, nonce_root, time);
             }
             FeedMessage::EpochChange(change) => {
-                return self.handle_epoch_change(now, replica, &change);
+                return self.handle_whole_change(now, replica, &change);
             }
+            FeedMessage::NextBundle { outline, closing } => {
+                return self.handle_outline(now, replica, outline, closing);
+            }
+            FeedMessage::Key(key) => return self.handle_key(now, key),
             FeedMessage::CurrentEpoch(epoch) => {
                 feed.connection.epoch.announced = Some(epoch);
-                // The feed is silent for the requested delay, which must not end its route.
-                let delay = Duration::from_millis(feed.connection.filter.epoch_delay_ms.into());
-                feed.state
-                    .apply_event(FeedEvent::ValueReceived(now + delay + self.idle_timeout));
-
                 return Ok(());
             }
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
@@ -362,15 +355,14 @@ impl Subscriber {
         let feed = &mut self.feeds[usize::from(replica.0)];
         check_signer(replica, time.replica)?;
         let request = &mut feed.connection.last_time_request;
-        if let Some((_, send_time)) = request.take_if(|(root, _)| *root == nonce_root)
-            && feed.state == FeedState::Tcp
-        {
-            feed.delays
-                .record_round_trip(now.saturating_duration_since(send_time));
+        if let Some((_, send_time)) = request.take_if(|(root, _)| *root == nonce_root) {
+            let round_trip = now.saturating_duration_since(send_time);
+            (self.uplink).record_round_trip(replica, round_trip, feed.state == FeedState::Tcp);
         }
-        let batch = self
-            .time_batcher
-            .insert_time(now, &self.bundle, nonce_root, time)?;
+        let queue_delay = self.uplink.estimate_uplink(now).queue_delay;
+        let batch =
+            self.time_batcher
+                .insert_time(now, &self.bundle, nonce_root, time, queue_delay)?;
         self.publications.extend(batch.map(Publication::Time));
         Ok(())
     }
@@ -399,6 +391,7 @@ impl Subscriber {
         self.publication_deadline.take_if(|time| *time <= now);
         self.handle_transport_timeout(now);
         self.request_due_delta(now);
+        self.request_due_keys(now);
         if self.time_batcher.close_batch(now).is_some() {
             self.schedule_time_requests(now);
         }
@@ -426,7 +419,8 @@ impl Subscriber {
             self.time_batcher.poll_timeout(),
             self.poll_quorum_timeout(),
             self.publication_deadline,
-            self.epoch_deadline,
+            self.catch_up.next_request_time,
+            self.next_bundle.poll_timeout(),
         ]
         .into_iter()
         .chain(
@@ -475,25 +469,6 @@ impl Subscriber {
                 quorum_size,
             });
         }
-    }
-
-    fn send_subscription(&mut self, replica: ReplicaId) {
-        let credit = self.get_signature_credit();
-        self.feeds[usize::from(replica.0)].budget.add_credit(credit);
-        self.queue_subscription(replica);
-    }
-
-    fn queue_subscription(&mut self, replica: ReplicaId) {
-        let connection = &mut self.feeds[usize::from(replica.0)].connection;
-        connection.expected.has_epoch_changes |= connection.epoch.is_source;
-        let epoch = if connection.epoch.is_source {
-            self.bundle.epoch
-        } else {
-            NO_EPOCH_CHANGES
-        };
-        let site = self.site;
-        self.requests
-            .push_back((replica, FeedRequest::Subscribe { site, epoch }));
     }
 }
 

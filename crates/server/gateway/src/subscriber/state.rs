@@ -33,7 +33,7 @@ pub(super) enum FeedEvent {
     /// The feeds that are not suspended are no fresh quorum.
     QuorumLost,
     ProbeAnswered(MonotonicTime, AddressTicket),
-    /// A chain value, a fragment or the announcement of an epoch has arrived.
+    /// A chain value, a fragment or a closing has arrived.
     ValueReceived(MonotonicTime),
     /// Datagrams have exceeded the budget.
     DatagramsOverdrawn,

@@ -123,7 +123,7 @@ impl Subscriber {
         }
     }
 
-    fn count_connected_feeds(&self) -> usize {
+    pub(super) fn count_connected_feeds(&self) -> usize {
         self.feeds
             .iter()
             .filter(|feed| feed.state.is_connected())
@@ -146,7 +146,7 @@ impl Subscriber {
             // A standby feed counts as fresh until it has had the time to resume.
             fresh
                 .map(|candidate| candidate.arrival_time)
-                .max(feed?.delays.standby_time)
+                .max(feed?.standby_time)
         })
     }
 }

@@ -22,8 +22,8 @@ const BATCH_NONCE_COUNT_MAX: usize = 1 << 16;
 /// How long a batch waits for a quorum before the next may replace it. Its robots then retry.
 const SIGNING_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A batch that took longer than the fastest has met a queue. The next waits twice that excess, up
-/// to this limit, because ten batches a second exceed a 2 Mbit/s uplink.
+/// The next batch waits for twice the uplink's queue, up to this limit, because ten batches a second can
+/// exceed a 2 Mbit/s uplink.
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
@@ -31,7 +31,6 @@ pub(super) struct TimeBatcher {
     queued_nonces: IndexSet<TimeNonce>,
     last_batch_time: Option<MonotonicTime>,
     open_batch: Option<SignedBatch>,
-    signing_duration_min: Option<Duration>,
     backoff_end_time: MonotonicTime,
 }
 
@@ -79,6 +78,7 @@ impl TimeBatcher {
         bundle: &TrustBundle,
         nonce_root: Digest,
         time: SignedTime,
+        queue_delay: Duration,
     ) -> Result<Option<SignedBatch>, VerifyError> {
         let Some(SignedBatch { times, .. }) = self
             .open_batch
@@ -94,12 +94,7 @@ impl TimeBatcher {
         if times.len() < bundle.get_quorum_size() {
             return Ok(None);
         }
-        let duration = now.saturating_duration_since(self.last_batch_time.unwrap_or(now));
-        let duration_min = self
-            .signing_duration_min
-            .map_or(duration, |known| known.min(duration));
-        self.signing_duration_min = Some(duration_min);
-        self.backoff_end_time = now + (2 * (duration - duration_min)).min(BACKOFF_MAX);
+        self.backoff_end_time = now + queue_delay.min(BACKOFF_MAX / 2) * 2;
         Ok(self.open_batch.take())
     }
 

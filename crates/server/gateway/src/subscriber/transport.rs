@@ -8,7 +8,6 @@ use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::{ChainExtension, MonotonicTime, ReplicaId, VerifyError};
 
 use super::budget::{Charge, Overdraft};
-use super::datagrams::PARITY_DURATION;
 use super::state::FeedEvent;
 use super::{FeedError, Subscriber, Violation};
 
@@ -41,7 +40,7 @@ impl Subscriber {
         }
         let is_same_epoch = connection.epoch.announced == Some(epoch);
         let charge = message.as_ref().map_or(Charge::Normal, |message| {
-            connection.expected.check_message(epoch, message)
+            connection.expected.check_message(message)
         });
         let result = message
             .map_err(FeedError::from)
@@ -86,15 +85,13 @@ impl Subscriber {
             return Ok(());
         }
         let result = match FeedDatagram::decode(bytes).map(|datagram| datagram.body) {
-            Ok(DatagramBody::Ticket(ticket)) if path.record_ticket(now) => {
-                if let Some(time) = path.first_unanswered_time.take() {
-                    feed.delays
-                        .record_answer_time(now.saturating_duration_since(time));
-                }
-                if feed.state.get_ticket().is_some()
-                    && let Some(round_trip) = path.measure_round_trip(now)
-                {
-                    feed.delays.record_round_trip(round_trip);
+            Ok(DatagramBody::Ticket(number, ticket)) if path.is_probe_open() => {
+                if let Some(round_trip) = path.record_ticket(now, number) {
+                    (self.uplink).record_round_trip(
+                        replica,
+                        round_trip,
+                        feed.state.get_ticket().is_some(),
+                    );
                 }
                 feed.state
                     .apply_event(FeedEvent::ProbeAnswered(now + self.idle_timeout, ticket));
@@ -106,7 +103,9 @@ impl Subscriber {
                 extension,
                 overlap_extensions,
             }) => {
-                path.record_sequence(now, sequence);
+                if path.detect_loss(sequence) {
+                    self.uplink.record_loss(now, replica);
+                }
                 feed.state
                     .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
                 let result = self.extend_chain(now, replica, chain, extension);
@@ -123,7 +122,9 @@ impl Subscriber {
                 )
             }
             Ok(DatagramBody::Fragment { sequence, fragment }) => {
-                path.record_sequence(now, sequence);
+                if path.detect_loss(sequence) {
+                    self.uplink.record_loss(now, replica);
+                }
                 feed.state
                     .apply_event(FeedEvent::ValueReceived(now + self.idle_timeout));
                 path.record_fragment();
@@ -152,63 +153,31 @@ impl Subscriber {
             feed.state.apply_event(FeedEvent::TimePassed(now));
         }
         self.resume_needed_feeds(now);
-        self.update_routes(now);
-    }
-
-    /// Returns the last route request to `replica`, which is harmless to repeat.
-    pub(crate) fn get_route_request(&self, replica: ReplicaId) -> FeedRequest {
-        let path = &self.feeds[usize::from(replica.0)].connection.path;
-        FeedRequest::SetDatagramRoute(path.requested_route)
+        self.request_due_change(now);
+        self.update_settings(now);
     }
 
     /// Asks for the current attestation again, which would otherwise come only with the next chain.
     pub(super) fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
-        let queue_delay = self.compute_queue_delay();
+        let queue_delay = self.uplink.estimate_uplink(now).queue_delay;
+        let is_short = self.uplink.estimate_path(now, replica).is_short();
         let connection = &mut self.feeds[usize::from(replica.0)].connection;
         let is_urgent = self.publication_deadline.is_some()
             || connection.epoch.announced > Some(self.bundle.epoch);
         let path = &mut connection.path;
         if now >= self.repair_budget.get_ready_time(REPAIR_SPACING)
-            && path.try_start_repair(now, is_urgent, queue_delay)
+            && path.try_start_repair(now, is_short, is_urgent, queue_delay)
         {
             self.repair_budget
                 .charge_cost(now, REPAIR_SPACING * u32::from(is_urgent));
-            self.update_routes(now);
-            self.send_subscription(replica);
+            self.update_settings(now);
+            let (site, credit) = (self.site, self.get_signature_credit());
+            self.feeds[usize::from(replica.0)].budget.add_credit(credit);
+            (self.requests).push_back((replica, FeedRequest::Subscribe { site }));
         }
     }
 
-    /// Returns whether f + 1 feeds have lost a datagram in the last `duration`.
-    pub(super) fn is_uplink_lossy(&self, now: MonotonicTime, duration: Duration) -> bool {
-        let lossy_feeds = self
-            .feeds
-            .iter()
-            .filter(|feed| feed.connection.path.has_recent_loss(now, duration));
-        lossy_feeds.count() > self.bundle.get_fault_count_max()
-    }
-
-    fn update_routes(&mut self, now: MonotonicTime) {
-        self.update_epoch_sources(now);
-        self.update_standby(now);
-        self.update_throttling(now);
-        // At a low rate of loss, some feeds have not yet seen one.
-        let is_uplink_lossy = self.is_uplink_lossy(now, PARITY_DURATION);
-        for replica in self.bundle.iter_replica_ids() {
-            self.update_filter(replica);
-            let state = self.get_state(replica);
-            let path = &mut self.feeds[usize::from(replica.0)].connection.path;
-            if path.update_route(now, state, is_uplink_lossy) {
-                self.requests
-                    .push_back((replica, self.get_route_request(replica)));
-            }
-            // A standby feed can be silent, and its probes keep the NAT entry.
-            if state.is_standby() {
-                self.send_due_probe(now, replica);
-            }
-        }
-    }
-
-    fn send_due_probe(&mut self, now: MonotonicTime, replica: ReplicaId) {
+    pub(super) fn send_due_probe(&mut self, now: MonotonicTime, replica: ReplicaId) {
         let feed = &mut self.feeds[usize::from(replica.0)];
         if now < feed.datagram_resume_time {
             return;
@@ -225,7 +194,6 @@ impl Subscriber {
         chain: ChainTag,
         extension: ChainExtension,
     ) -> Result<(), FeedError> {
-        let delay_min = self.select_queue_delay_min(now);
         let feed = &mut self.feeds[usize::from(replica.0)];
         let was_unknown = feed
             .connection
@@ -241,8 +209,8 @@ impl Subscriber {
             let header_hash = result?;
             feed.connection.path.finish_repair();
             if let Some(candidate) = feed.attestations.find_candidate(header_hash) {
-                feed.delays
-                    .record_datagram_value(now, candidate.expiry, delay_min);
+                self.uplink
+                    .record_value(now, replica, candidate.expiry, true);
             }
             return self.handle_attested_header(now, header_hash);
         }
@@ -287,7 +255,8 @@ impl Subscriber {
         } else if result.is_ok() {
             self.send_due_probe(now, replica);
         }
-        self.update_routes(now);
+        self.request_due_change(now);
+        self.update_settings(now);
         result
     }
 }

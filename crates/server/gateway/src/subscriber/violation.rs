@@ -8,7 +8,7 @@ use std::time::Duration;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedMessage, UPDATE_SIZE_MAX};
 use qlease_core::radio::OBJECT_SIZE_MAX;
-use qlease_core::{Digest, Epoch, ReplicaId, SiteVersion, WallTime};
+use qlease_core::{Digest, ReplicaId, SiteVersion, WallTime};
 
 use super::Subscriber;
 use super::budget::Charge;
@@ -34,7 +34,7 @@ pub enum Violation {
     InvalidFrame,
     #[error("sent a larger frame than any request permits")]
     OversizedFrame,
-    #[error("sent a delta or a clock reading that was not requested")]
+    #[error("sent a delta, an epoch change or a clock reading that was not requested")]
     UnrequestedAnswer,
     #[error("repeated a site version on its connection")]
     RepeatedUpdate,
@@ -51,11 +51,8 @@ pub enum Violation {
 pub(super) struct ExpectedMessages {
     delta_count: u64,
     delta_size_max: usize,
-    /// Whether the replica has been asked for epoch changes.
-    pub(super) has_epoch_changes: bool,
+    pub(super) change_count: u64,
     pub(super) time_count: u64,
-    /// The changes that close this epoch and later ones.
-    pub(super) epoch: Epoch,
     /// The updates after this version.
     pub(super) version: Option<SiteVersion>,
     /// The last attested header, and the expiries with which it is not signed again.
@@ -71,7 +68,7 @@ impl ExpectedMessages {
         Self {
             delta_count: self.delta_count.min(1),
             delta_size_max: self.delta_size_max,
-            has_epoch_changes: self.has_epoch_changes,
+            change_count: self.change_count.min(1),
             time_count: self.time_count,
             ..Self::default()
         }
@@ -83,12 +80,12 @@ impl ExpectedMessages {
     }
 
     pub(super) fn get_frame_size_max(&self) -> usize {
-        let change_size_max = OBJECT_SIZE_MAX * usize::from(self.has_epoch_changes);
+        let change_size_max = OBJECT_SIZE_MAX * usize::from(self.change_count > 0);
         (UNREQUESTED_FRAME_SIZE_MAX.max(change_size_max)).max(self.delta_size_max)
     }
 
-    /// Checks a `message` of the connection while the gateway is in `current_epoch`.
-    pub(super) fn check_message(&mut self, current_epoch: Epoch, message: &FeedMessage) -> Charge {
+    /// Checks a `message` of the connection.
+    pub(super) fn check_message(&mut self, message: &FeedMessage) -> Charge {
         match message {
             FeedMessage::Delta(_) | FeedMessage::NoDelta { .. } if self.delta_count > 0 => {
                 self.delta_count -= 1;
@@ -101,16 +98,14 @@ impl ExpectedMessages {
                 self.time_count -= 1;
                 return Charge::Exempt;
             }
-            FeedMessage::Delta(_) | FeedMessage::NoDelta { .. } | FeedMessage::Time { .. } => {
-                self.violation = Some(Violation::UnrequestedAnswer)
-            }
-            FeedMessage::EpochChange(change)
-                if (self.epoch.next()..=current_epoch.next())
-                    .contains(&change.next_bundle.epoch) =>
-            {
-                self.epoch = change.next_bundle.epoch;
+            FeedMessage::EpochChange(_) if self.change_count > 0 => {
+                self.change_count -= 1;
                 return Charge::Exempt;
             }
+            FeedMessage::Delta(_)
+            | FeedMessage::NoDelta { .. }
+            | FeedMessage::Time { .. }
+            | FeedMessage::EpochChange(_) => self.violation = Some(Violation::UnrequestedAnswer),
             FeedMessage::Update(update) if Some(update.header.version) > self.version => {
                 self.version = Some(update.header.version);
             }

@@ -303,9 +303,10 @@ fn each_violation_on_the_connection_suspends_its_feed() {
 #[test]
 fn suspensions_outlast_a_key_rotation() {
     let mut harness = suspend_two_replicas();
-    let change = FeedMessage::EpochChange(harness.cluster.advance_epoch());
+    let change = harness.cluster.advance_epoch();
+    harness.announce_epoch(2..7);
     harness.advance_time(800);
-    harness.send_feed_message(2, change).unwrap();
+    harness.answer_change_request(&[change]);
     harness.advance_time(800);
     assert_eq!(list_suspended(&harness), [0, 1]);
 }
@@ -334,14 +335,15 @@ fn start_after_eight_key_rotations_causes_no_suspension() {
         harness.send_feed_message(replica, announcement).unwrap();
         harness.send_attestation(replica).unwrap();
     }
-    // The first source is slow, so two more send every change and repeat their attestation.
-    harness.advance_time(1300);
-    for replica in 0..3 {
-        for change in changes.iter().cloned().map(FeedMessage::EpochChange) {
-            harness.send_feed_message(replica, change).unwrap();
-        }
-        harness.send_attestation(replica).unwrap();
+    // The first two sources are slow, so three send the first change.
+    harness.advance_time(2000);
+    let requests = harness.take_change_requests();
+    assert_eq!(requests.len(), 3);
+    for (replica, _) in requests {
+        let change = FeedMessage::EpochChange(changes[0].clone());
+        harness.send_feed_message(replica, change).unwrap();
     }
+    (1..8).for_each(|_| harness.answer_change_request(&changes));
     run_steps(&mut harness, 40, |harness| harness.send_extensions(ALL));
     assert_eq!(list_suspended(&harness), [0_u8; 0]);
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use qlease_core::feed::datagram::{ChainTag, DatagramBody, FeedDatagram, PROBE_PADDING_SIZE};
-use qlease_core::feed::{FeedMessage, FeedRequest};
+use qlease_core::feed::{FeedMessage, FeedRequest, FeedSettings};
 use qlease_core::{Digest, ReplicaId, codec};
 use qlease_replica::{ClientId, ConnectionId, DatagramFeeds, LinkId};
 
@@ -127,8 +127,14 @@ impl Feed {
             }
             self.run_step(&[]);
             for (replica, request) in self.harness.take_feed_requests() {
-                if let (0, FeedRequest::SetDatagramRoute(Some(route))) = (replica, request) {
-                    assert_eq!(route.includes_attestations, includes_attestations);
+                if let (
+                    0,
+                    FeedRequest::Configure(FeedSettings {
+                        route: Some(route), ..
+                    }),
+                ) = (replica, request)
+                    && route.includes_attestations == includes_attestations
+                {
                     self.sender.handle_frame(LINK, &codec::encode(&request));
                     return step * STEP_MS;
                 }
@@ -152,7 +158,14 @@ fn lost_chain_value_costs_one_step() {
         assert_eq!(feed.run_step(lost_indexes), 1);
         assert_eq!(feed.measure_lease_age_ms(), expected_age_ms);
     }
-    let [(0, FeedRequest::SetDatagramRoute(Some(route)))] = feed.harness.take_feed_requests()[..]
+    let [
+        (
+            0,
+            FeedRequest::Configure(FeedSettings {
+                route: Some(route), ..
+            }),
+        ),
+    ] = feed.harness.take_feed_requests()[..]
     else {
         panic!("expected a new route after the loss");
     };
@@ -220,7 +233,10 @@ fn repair_timeout_doubles_until_an_attestation_arrives() {
         (100, &[100, 400, 1000, 2000]),
     ] {
         let mut feed = Feed::open(round_trip_ms);
-        if let FeedRequest::SetDatagramRoute(Some(route)) = &mut feed.route_request {
+        if let FeedRequest::Configure(FeedSettings {
+            route: Some(route), ..
+        }) = &mut feed.route_request
+        {
             route.includes_attestations = true;
         }
         feed.sender
@@ -242,7 +258,7 @@ fn feed_returns_to_tcp_when_datagrams_stop() {
     for _ in 0..6 {
         feed.run_step(&[0]);
     }
-    let request = FeedRequest::SetDatagramRoute(None);
+    let request = FeedRequest::Configure(FeedSettings::default());
     assert_eq!(feed.harness.take_feed_requests(), [(0, request)]);
     feed.sender.handle_frame(LINK, &codec::encode(&request));
     assert_eq!(feed.run_step(&[0]), 0);
@@ -320,7 +336,10 @@ fn lost_values_keep_the_route_at_a_long_interval() {
 #[test]
 fn replica_sends_no_datagrams_to_an_unproven_address() {
     let mut feed = Feed::open(100);
-    let FeedRequest::SetDatagramRoute(Some(route)) = &mut feed.route_request else {
+    let FeedRequest::Configure(FeedSettings {
+        route: Some(route), ..
+    }) = &mut feed.route_request
+    else {
         panic!("expected a route");
     };
     route.ticket.address.set_port(9);
@@ -381,7 +400,7 @@ fn attestation_that_overtakes_the_announcement_of_its_epoch_needs_no_repair() {
             .unwrap();
     }
     feed.harness.send_attestations(1..5);
-    feed.send_message(FeedMessage::EpochChange(change), &[]);
+    feed.harness.answer_change_request(&[change]);
     assert_eq!(feed.measure_lease_age_ms(), 0);
 }
 

@@ -1,6 +1,6 @@
 //! Quorum time (R7) and epoch changes (R11).
 
-use qlease_core::feed::{FeedMessage, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{
     GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request, Selection,
 };
@@ -138,6 +138,8 @@ fn r11_closed_epoch_is_no_longer_served() {
     let (change, closing_expiry) = (harness.cluster.advance_epoch(), harness.compute_expiry());
     let mut incomplete = change.clone();
     incomplete.closings.pop();
+    harness.announce_epoch(0..3);
+    assert_eq!(harness.take_change_requests(), [(0, Epoch(0))]);
     assert!(
         harness
             .send_feed_message(0, FeedMessage::EpochChange(incomplete))
@@ -148,11 +150,8 @@ fn r11_closed_epoch_is_no_longer_served() {
         Err(RefusalReason::NotReady)
     );
 
-    for _ in 0..2 {
-        harness
-            .send_feed_message(0, FeedMessage::EpochChange(change.clone()))
-            .unwrap();
-    }
+    harness.advance_time(1000);
+    harness.answer_change_request(std::slice::from_ref(&change));
     assert_eq!(harness.take_feed_requests(), []);
     // Extensions that were already in flight are no fault of their senders.
     harness.advance_time(100);
@@ -173,73 +172,7 @@ fn r11_closed_epoch_is_no_longer_served() {
         harness.renew_lease(&mut robot),
         Err(RefusalReason::NotReady)
     );
+    harness.announce_epoch(ALL);
     harness.send_attestations(ALL);
     harness.renew_lease(&mut robot).unwrap();
-}
-
-fn take_subscribed_epochs(harness: &mut Harness) -> Vec<(u8, Epoch)> {
-    let requests = harness.take_feed_requests().into_iter();
-    requests
-        .map(|request| match request {
-            (replica, FeedRequest::Subscribe { epoch, .. }) => (replica, epoch),
-            _ => panic!("expected a subscription, got {request:?}"),
-        })
-        .collect()
-}
-
-/// Every replica announces and attests a new epoch. Returns the change, which the gateway lacks.
-fn announce_next_epoch(harness: &mut Harness) -> FeedMessage {
-    let change = harness.cluster.advance_epoch();
-    for replica in ALL {
-        harness
-            .send_feed_message(replica, FeedMessage::CurrentEpoch(change.next_bundle.epoch))
-            .unwrap();
-    }
-    harness.send_attestations(ALL);
-    harness.advance_time(250);
-    harness.send_extensions(ALL);
-    FeedMessage::EpochChange(change)
-}
-
-#[test]
-fn r11_rotation_needs_one_copy_of_the_change_and_of_each_attestation() {
-    let mut harness = Harness::with_grants();
-    ALL.for_each(|replica| harness.gateway.handle_disconnected(ReplicaId(replica)));
-    ALL.rev()
-        .for_each(|replica| harness.gateway.handle_connected(ReplicaId(replica)));
-    let mut subscriptions = take_subscribed_epochs(&mut harness);
-    subscriptions.retain(|(_, epoch)| *epoch != NO_EPOCH_CHANGES);
-    assert_eq!(subscriptions, [(6, Epoch(0))]);
-
-    let change = announce_next_epoch(&mut harness);
-    harness.send_feed_message(6, change).unwrap();
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    assert_eq!(harness.take_feed_requests(), []);
-}
-
-#[test]
-fn r11_source_that_withholds_a_change_is_replaced() {
-    let mut harness = Harness::with_grants();
-    for replica in 5..7 {
-        harness
-            .send_feed_message(replica, FeedMessage::CurrentEpoch(Epoch(9)))
-            .unwrap();
-    }
-    harness.advance_time(2000);
-    assert_eq!(harness.take_feed_requests(), []);
-
-    let change = announce_next_epoch(&mut harness);
-    harness.advance_time(700);
-    assert_eq!(harness.take_feed_requests(), []);
-    harness.advance_time(50);
-    assert_eq!(
-        take_subscribed_epochs(&mut harness),
-        [(1, Epoch(0)), (2, Epoch(0))]
-    );
-    harness.send_feed_message(2, change).unwrap();
-    harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    assert_eq!(
-        take_subscribed_epochs(&mut harness),
-        [(0, NO_EPOCH_CHANGES), (1, NO_EPOCH_CHANGES)]
-    );
 }

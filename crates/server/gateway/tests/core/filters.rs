@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qlease_core::feed::{FeedMessage, FeedRequest};
+use qlease_core::feed::{FeedMessage, FeedRequest, FeedSettings};
 use qlease_core::radio::{Query, RefusalReason, Selection};
 use qlease_core::{ReplicaId, SiteVersion, TimeNonce, TimeStatement, WallTime};
 use qlease_fixtures::create_grant;
@@ -46,7 +46,9 @@ fn is_suspended_after_backlog(has_filter: bool) -> bool {
                     let delta = harness.table.answer_request(harness.now, &request);
                     harness.send_feed_message(replica, delta).unwrap();
                 }
-                (6, FeedRequest::SetFilter(filter)) => version_min = filter.version_min,
+                (6, FeedRequest::Configure(FeedSettings { filter, .. })) => {
+                    version_min = filter.version_min
+                }
                 _ => {}
             }
         }
@@ -78,7 +80,7 @@ fn only_lagging_and_new_connections_get_the_certified_version() {
         .take_feed_requests()
         .into_iter()
         .map(|request| match request {
-            (6, FeedRequest::SetFilter(filter)) => filter.version_min.0,
+            (6, FeedRequest::Configure(FeedSettings { filter, .. })) => filter.version_min.0,
             _ => panic!("unexpected request {request:?}"),
         });
     assert_eq!(Vec::from_iter(filters), [6, 11]);
@@ -88,7 +90,7 @@ fn only_lagging_and_new_connections_get_the_certified_version() {
     harness.publish_update(0..4, &update);
     harness.gateway.handle_connected(ReplicaId(6));
     let [
-        (6, FeedRequest::SetFilter(filter)),
+        (6, FeedRequest::Configure(FeedSettings { filter, .. })),
         (6, FeedRequest::Subscribe { .. }),
     ] = harness.take_feed_requests()[..]
     else {
@@ -115,7 +117,9 @@ fn run_tcp_feeds(harness: &mut Harness, clock_lag: Duration, duration_ms: u64) -
             .handle_timeout(harness.now, &mut Outbox::default());
         for (replica, request) in harness.take_feed_requests() {
             match request {
-                FeedRequest::SetFilter(filter) => throttle_flags.push(filter.is_throttled),
+                FeedRequest::Configure(FeedSettings { filter, .. }) => {
+                    throttle_flags.push(filter.is_throttled)
+                }
                 FeedRequest::GetTime { nonce_root } => {
                     let bundle = &harness.cluster.bundle;
                     let time =

@@ -11,8 +11,9 @@ use qlease_core::radio::{
     RefusalReason, Request, RobotMessage, Selection, Summary,
 };
 use qlease_core::{
-    AttestationStatement, Digest, Grant, GrantIndex, GrantTree, HashChain, MonotonicTime,
-    ReplicaId, SiteHeader, SiteId, VerifiedAttestation, VerifiedCertificate, WallTime, codec,
+    AttestationStatement, Digest, Epoch, EpochChange, Grant, GrantIndex, GrantTree, HashChain,
+    MonotonicTime, ReplicaId, SiteHeader, SiteId, VerifiedAttestation, VerifiedCertificate,
+    WallTime, codec,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{FeedError, Gateway, Outbox, Outcome};
@@ -180,6 +181,35 @@ impl Harness {
         };
         self.send_feed_message(replica, answer).unwrap();
         true
+    }
+
+    /// Announces the cluster's epoch on the feeds of `replicas`.
+    pub(crate) fn announce_epoch(&mut self, replicas: Range<u8>) {
+        let announcement = FeedMessage::CurrentEpoch(self.cluster.bundle.epoch);
+        replicas.for_each(|replica| {
+            self.send_feed_message(replica, announcement.clone())
+                .unwrap()
+        });
+    }
+
+    /// Returns the requests for whole epoch changes, and discards all others.
+    pub(crate) fn take_change_requests(&mut self) -> Vec<(u8, Epoch)> {
+        let requests = self.take_feed_requests().into_iter();
+        Vec::from_iter(requests.filter_map(|(replica, request)| match request {
+            FeedRequest::GetEpochChange(epoch) => Some((replica, epoch)),
+            _ => None,
+        }))
+    }
+
+    /// Answers the one request for an epoch change from `changes`, which start at epoch 0.
+    #[track_caller]
+    pub(crate) fn answer_change_request(&mut self, changes: &[EpochChange]) {
+        let requests = self.take_change_requests();
+        let [(replica, epoch)] = requests[..] else {
+            panic!("expected one request for an epoch change, got {requests:?}");
+        };
+        let answer = FeedMessage::EpochChange(changes[epoch.0 as usize].clone());
+        self.send_feed_message(replica, answer).unwrap();
     }
 
     /// Waits for `duration_ms`, and returns the replica that was last asked for a delta, with its answer.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use qlease_core::feed::{FeedMessage, FeedRequest, NO_EPOCH_CHANGES};
+use qlease_core::feed::{FeedMessage, FeedRequest, FeedSettings};
 use qlease_core::radio::{Query, Selection};
 use qlease_core::{ReplicaId, TimeNonce, codec};
 use qlease_replica::DatagramFeeds;
@@ -84,15 +84,6 @@ impl Uplink {
         senders
     }
 
-    /// Returns the change, which has not crossed the uplink.
-    fn announce_epoch(&mut self) -> FeedMessage {
-        let change = self.harness.cluster.advance_epoch();
-        for replica in ALL {
-            self.send_message(replica, FeedMessage::CurrentEpoch(change.next_bundle.epoch));
-        }
-        FeedMessage::EpochChange(change)
-    }
-
     fn run_steps(&mut self, step_count: u32, replicas: Range<u8>) {
         for _ in 0..step_count {
             self.harness.advance_time(STEP_MS);
@@ -145,47 +136,6 @@ fn active_replicas_that_stop_are_replaced_and_not_chosen_again() {
 }
 
 #[test]
-fn first_attestations_of_an_epoch_follow_the_change_one_by_one_only_on_a_thin_uplink() {
-    for (queue_delay_ms, expected_ms) in [(0, [0; 5]), (100, [250, 300, 350, 350, 400])] {
-        let mut uplink = Uplink::open(queue_delay_ms);
-        uplink.answer_requests();
-        let change = uplink.announce_epoch();
-        let mut arrivals_ms = Vec::from_iter(ALL.map(|replica| {
-            let attestation = uplink.harness.sign_attestation(replica);
-            uplink.send_message(replica, attestation).then_some(0)
-        }));
-        uplink.send_message(0, change);
-        for step in 1..=8 {
-            uplink.harness.advance_time(STEP_MS);
-            uplink.answer_requests();
-            for (replica, arrival_ms) in ALL.zip(&mut arrivals_ms) {
-                if uplink.send_message(replica, uplink.harness.create_extension(replica)) {
-                    arrival_ms.get_or_insert(step * STEP_MS);
-                }
-            }
-        }
-        assert_eq!(arrivals_ms[..5], expected_ms.map(Some));
-        uplink.assert_fresh_lease();
-    }
-}
-
-#[test]
-fn source_of_an_epoch_change_has_1_s_because_an_idle_thin_uplink_shows_no_queue() {
-    for queue_delay_ms in [0, 100] {
-        let mut uplink = Uplink::open(queue_delay_ms);
-        uplink.announce_epoch();
-        let harness = &mut uplink.harness;
-        let delay_ms = (10..3000).step_by(10).find(|_| {
-            harness.advance_time(10);
-            harness.take_feed_requests().iter().any(|request| {
-                matches!(request, (1.., FeedRequest::Subscribe { epoch, .. }) if *epoch != NO_EPOCH_CHANGES)
-            })
-        });
-        assert_eq!(delay_ms, Some(1000));
-    }
-}
-
-#[test]
 fn unanswered_time_requests_reach_the_standby_feeds_last() {
     let mut harness = Uplink::open(100).harness;
     let query = Query::Time {
@@ -223,7 +173,7 @@ fn feeds_are_throttled_for_5_s_after_five_have_met_a_queue_of_300_ms() {
         for step in 0..120 {
             uplink.harness.send_extensions(ALL);
             for request in uplink.harness.take_feed_requests() {
-                if let (6, FeedRequest::SetFilter(filter)) = request
+                if let (6, FeedRequest::Configure(FeedSettings { filter, .. })) = request
                     && std::mem::replace(&mut is_throttled, filter.is_throttled)
                         != filter.is_throttled
                 {

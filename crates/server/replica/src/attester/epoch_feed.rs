@@ -1,56 +1,86 @@
 //! Tells gateways of epoch changes (R11), which hold only public keys and so need no access.
 
-use std::ops::{Range, RangeBounds};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
-use qlease_core::Epoch;
-use qlease_core::feed::{EPOCH_WINDOW, FeedMessage, NO_EPOCH_CHANGES};
+use bytes::Bytes;
+use qlease_core::feed::FeedMessage;
+use qlease_core::feed::outline::{BundleOutline, KeyTag, iter_tagged_keys};
+use qlease_core::{Closing, Epoch, MonotonicTime, PublicKey, TrustBundle};
 
 use super::Attester;
-use crate::LinkId;
+use crate::link::{LinkId, encode_frame};
+
+/// The least time between two forecasts. A faulty replica can register a key in every block.
+const FORECAST_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
-pub(super) struct EpochSubscription {
-    receives_changes: bool,
-    receives_announcements: bool,
-    /// The closed epochs whose changes have been sent, from the gateway's epoch on.
-    sent_epochs: Range<Epoch>,
-    announced_epoch: Option<Epoch>,
-}
-
-impl EpochSubscription {
-    pub(super) fn set_known_epoch(&mut self, epoch: Epoch) {
-        self.receives_changes = epoch != NO_EPOCH_CHANGES;
-        if !self.receives_changes {
-            self.receives_announcements = true;
-        } else if self.sent_epochs.contains(&epoch) {
-            self.sent_epochs.start = epoch;
-        } else {
-            self.sent_epochs = epoch..epoch;
-        }
-    }
+pub(super) struct EpochFeed {
+    /// Feed frames by the epoch that they close.
+    pub(super) changes: BTreeMap<Epoch, Bytes>,
+    /// The keys of the last forecast that was sent, and of the last closing's bundle.
+    forecast_keys: BTreeMap<KeyTag, PublicKey>,
+    closing_keys: BTreeMap<KeyTag, PublicKey>,
+    forecast_frame: Option<Bytes>,
+    pub(super) unsent_forecast: Option<TrustBundle>,
+    next_forecast_time: MonotonicTime,
 }
 
 impl Attester {
-    /// Sends the subscriptions of `links` the changes and the announcement that they lack.
-    pub(super) fn send_epochs(&mut self, links: impl RangeBounds<LinkId>) {
-        // A replica that catches up can hold later changes than the epoch in which it attests.
-        let current_epoch = self.bundle.epoch;
-        for (&link, subscription) in self.subscriptions.range_mut(links) {
-            let epochs = &mut subscription.epochs;
-            if epochs.receives_announcements
-                && epochs.announced_epoch.replace(current_epoch) != Some(current_epoch)
-            {
-                self.outbox
-                    .send_message(link, &FeedMessage::CurrentEpoch(current_epoch));
-            }
-            if epochs.receives_changes {
-                let sent = &mut epochs.sent_epochs;
-                let window_end = Epoch(sent.start.0.saturating_add(EPOCH_WINDOW));
-                for (closed_epoch, frame) in self.epoch_changes.range(sent.end..window_end) {
-                    sent.end = closed_epoch.next();
-                    self.outbox.send_frame([link], frame);
-                }
-            }
+    /// Sends a new subscriber the epoch, and the forecast of the next.
+    pub(super) fn send_epoch(&mut self, link: LinkId) {
+        (self.outbox).send_message(link, &FeedMessage::CurrentEpoch(self.bundle.epoch));
+        if let Some(frame) = &self.epoch_feed.forecast_frame {
+            self.outbox.send_frame([link], frame);
         }
+    }
+
+    pub(super) fn announce_epoch(&mut self) {
+        self.broadcast_message(&FeedMessage::CurrentEpoch(self.bundle.epoch));
+    }
+
+    /// R11: the attester has already stopped signing in the closed epoch.
+    pub(super) fn announce_closing(&mut self, next_bundle: &TrustBundle, closing: Closing) {
+        self.epoch_feed.closing_keys = iter_tagged_keys(next_bundle).collect();
+        self.broadcast_message(&FeedMessage::NextBundle {
+            outline: BundleOutline::new(next_bundle),
+            closing: Some(closing),
+        });
+    }
+
+    pub(super) fn announce_due_forecast(&mut self, now: MonotonicTime) {
+        let feed = &mut self.epoch_feed;
+        if let Some(bundle) = feed
+            .unsent_forecast
+            .take_if(|_| now >= feed.next_forecast_time)
+        {
+            feed.next_forecast_time = now + FORECAST_INTERVAL;
+            feed.forecast_keys = iter_tagged_keys(&bundle).collect();
+            let frame = self.broadcast_message(&FeedMessage::NextBundle {
+                outline: BundleOutline::new(&bundle),
+                closing: None,
+            });
+            self.epoch_feed.forecast_frame = Some(frame);
+        }
+    }
+
+    pub(super) fn send_key(&mut self, link: LinkId, tag: KeyTag) {
+        let feed = &self.epoch_feed;
+        if let Some(key) = feed.forecast_keys.get(&tag).or(feed.closing_keys.get(&tag)) {
+            self.outbox
+                .send_message(link, &FeedMessage::Key(key.clone()));
+        }
+    }
+
+    pub(super) fn send_epoch_change(&mut self, link: LinkId, closed_epoch: Epoch) {
+        if let Some(frame) = self.epoch_feed.changes.get(&closed_epoch) {
+            self.outbox.send_frame([link], frame);
+        }
+    }
+
+    fn broadcast_message(&mut self, message: &FeedMessage) -> Bytes {
+        let frame = encode_frame(message);
+        (self.outbox).send_frame(self.subscriptions.keys().copied(), &frame);
+        frame
     }
 }

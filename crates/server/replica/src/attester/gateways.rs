@@ -1,15 +1,15 @@
 //! Requests of gateways: subscriptions and signed time (R7).
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal};
-use qlease_core::{ClockReading, Digest, Epoch, MonotonicTime, SiteId, TimeStatement};
+use qlease_core::{ClockReading, Digest, MonotonicTime, SiteId, TimeStatement};
 use qlease_registry::GatewayKeys;
 
 use super::Attester;
-use super::epoch_feed::EpochSubscription;
 use super::site::SiteAttester;
 use crate::LinkId;
 
@@ -19,7 +19,6 @@ const TIME_SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
 
 #[derive(Debug)]
 pub(super) struct Subscription {
-    pub(super) epochs: EpochSubscription,
     pub(super) site: SiteId,
     pub(super) delta_request: Option<DeltaRequest>,
     /// Whether the gateway's key may read the site, or `None` while the replica has no state.
@@ -29,13 +28,7 @@ pub(super) struct Subscription {
 }
 
 impl Attester {
-    pub(super) fn add_subscription(
-        &mut self,
-        now: ClockReading,
-        link: LinkId,
-        id: SiteId,
-        epoch: Epoch,
-    ) {
+    pub(super) fn add_subscription(&mut self, now: ClockReading, link: LinkId, id: SiteId) {
         if self
             .subscriptions
             .get(&link)
@@ -43,15 +36,15 @@ impl Attester {
         {
             self.remove_subscription(link);
         }
-        let subscription = self.subscriptions.entry(link).or_insert(Subscription {
-            epochs: EpochSubscription::default(),
-            site: id,
-            delta_request: None,
-            access: None,
-            nonce_root: None,
-        });
-        subscription.epochs.set_known_epoch(epoch);
-        self.send_epochs(link..=link);
+        if let Entry::Vacant(entry) = self.subscriptions.entry(link) {
+            entry.insert(Subscription {
+                site: id,
+                delta_request: None,
+                access: None,
+                nonce_root: None,
+            });
+            self.send_epoch(link);
+        }
         self.update_feed(now, link);
     }
 

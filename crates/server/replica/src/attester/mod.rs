@@ -19,17 +19,17 @@ mod site;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use qlease_core::feed::{FeedFilter, FeedMessage, UPDATE_SIZE_MAX};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
-    ClockReading, Epoch, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
+    ClockReading, Height, MonotonicTime, ReplicaId, SigningKey, SiteId, TrustBundle,
 };
 use qlease_registry::{GatewayKeys, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
 
 use self::clock_monitor::ClockMonitor;
 use self::deltas::DeltaQueue;
+use self::epoch_feed::EpochFeed;
 use self::gateways::Subscription;
 use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
@@ -77,8 +77,7 @@ pub(crate) struct Attester {
     filters: BTreeMap<LinkId, FeedFilter>,
     /// `None` while the replica has no state, and thus serves no feed.
     gateway_keys: Option<Arc<GatewayKeys>>,
-    /// Feed frames by the epoch that they close.
-    epoch_changes: BTreeMap<Epoch, Bytes>,
+    epoch_feed: EpochFeed,
     receipts: ReceiptQueue,
     deltas: DeltaQueue,
     time_requests: VecDeque<LinkId>,
@@ -111,7 +110,7 @@ impl Attester {
             subscriptions: BTreeMap::new(),
             filters: BTreeMap::new(),
             gateway_keys: None,
-            epoch_changes: BTreeMap::new(),
+            epoch_feed: EpochFeed::default(),
             receipts: ReceiptQueue::default(),
             deltas: DeltaQueue::default(),
             time_requests: VecDeque::new(),
@@ -158,8 +157,9 @@ impl Attester {
                     bundle: bundle.clone(),
                     attestation_key,
                 });
-                self.bundle = bundle;
-                self.send_epochs(..);
+                if std::mem::replace(&mut self.bundle, bundle).epoch != self.bundle.epoch {
+                    self.announce_epoch();
+                }
                 self.is_active = true;
                 // R2, R11: the delay of every decision starts again after a restart or a new epoch.
                 self.overlaps.cancel_overlaps();
@@ -206,9 +206,10 @@ impl Attester {
                 closed_epoch,
                 frame,
             } => {
-                self.epoch_changes.insert(closed_epoch, frame);
-                self.send_epochs(..);
+                self.epoch_feed.changes.insert(closed_epoch, frame);
             }
+            LedgerEvent::KeysRegistered(bundle) => self.epoch_feed.unsent_forecast = Some(bundle),
+            LedgerEvent::EpochClosed(bundle, closing) => self.announce_closing(&bundle, closing),
             LedgerEvent::ReceiptRequested(requester, record) => {
                 if !self.receipts.push_request(requester, record) {
                     let response = Response::Unavailable("the receipt queue is full".into());
@@ -279,13 +280,13 @@ impl Attester {
             AttesterInput::PeerHeight(peer, height) => {
                 self.overlaps.set_peer_height(now.monotonic, peer, height)
             }
-            AttesterInput::Subscribe { link, site, epoch } => {
-                self.add_subscription(now, link, site, epoch)
-            }
+            AttesterInput::Subscribe { link, site } => self.add_subscription(now, link, site),
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
             }
             AttesterInput::GetDelta(link, request) => self.queue_delta_request(link, request),
+            AttesterInput::GetEpochChange(link, epoch) => self.send_epoch_change(link, epoch),
+            AttesterInput::GetKey(link, tag) => self.send_key(link, tag),
             AttesterInput::SetFilter(link, filter) => self.set_filter(link, filter),
             AttesterInput::Unsubscribe(link) => {
                 self.filters.remove(&link);
@@ -308,6 +309,7 @@ impl Attester {
             self.outbox.send_frame(peers.map(LinkId::Replica), &probe);
         }
         self.record_attested_time(now);
+        self.announce_due_forecast(now.monotonic);
         self.answer_time_request(now);
         self.answer_delta_request(now.monotonic);
         self.sign_receipts(now.monotonic);

@@ -67,8 +67,12 @@ impl Clients {
             .get_log()
             .and_then(|log| log.state.registry.require_operator(&caller).err());
         let response = match request {
-            Request::GetEpochChanges { after } => {
-                let response = Response::EpochChanges(scope.epochs.list_changes(after));
+            Request::GetEpochChanges { after } | Request::GetEpochChange(after) => {
+                let mut changes = scope.epochs.list_changes(after);
+                if let Request::GetEpochChange(_) = request {
+                    changes.truncate(1);
+                }
+                let response = Response::EpochChanges(changes);
                 scope
                     .context
                     .events

@@ -130,6 +130,7 @@ impl Ledger {
         self.snapshot_server
             .open_due_snapshots(now, &log.state, &*self.context.storage)?;
         log.voter.start_height(&log.state);
+        (self.reconfiguration).announce_next_keys(&mut self.context, &log.state.registry);
         log.decided = None;
         for (requester, rejection) in self.mempool.revalidate_entries(&log.state.registry) {
             self.send_response_if_active(requester, Response::Rejected(rejection));
@@ -158,6 +159,7 @@ impl Ledger {
         ));
         self.context
             .publish_commit(state.tip.height, state.list_current_versions());
+        (self.reconfiguration).announce_next_keys(&mut self.context, &state.registry);
         self.phase = Phase::Replicating(Box::new(Log {
             state,
             voter,

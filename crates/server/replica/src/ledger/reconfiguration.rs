@@ -3,11 +3,13 @@
 //! Every frame that contains a closing leaves through the attester, behind the event that suspends
 //! it. So nobody sees this replica's closing while it can still attest in the closed epoch.
 
+use std::collections::BTreeMap;
+
 use qlease_core::feed::FeedMessage;
 use qlease_core::{
-    Closing, ClosingStatement, Epoch, EpochChange, Height, MonotonicTime, ReplicaId,
+    Closing, ClosingStatement, Epoch, EpochChange, Height, MonotonicTime, PublicKey, ReplicaId,
 };
-use qlease_registry::{KeyRegistration, Registry};
+use qlease_registry::{ConfigurationChange, KeyRegistration, Registry};
 
 use super::backoff::PeerBackoffs;
 use super::context::Context;
@@ -32,6 +34,8 @@ pub(super) struct Reconfiguration {
     epochs: Epochs,
     keys: KeyMaintenance,
     own_closing: Option<(Epoch, Closing)>,
+    /// The registrations of the last [`LedgerEvent::KeysRegistered`].
+    announced_keys: BTreeMap<ReplicaId, (u64, PublicKey)>,
     /// By epoch and registration index.
     registration_backoffs: PeerBackoffs<(Epoch, u64)>,
     /// By the open epoch and height of both replicas, which decide what is sent and what is usable.
@@ -56,6 +60,7 @@ impl Reconfiguration {
             epochs,
             keys: KeyMaintenance::new(key_store),
             own_closing: None,
+            announced_keys: BTreeMap::new(),
             registration_backoffs: PeerBackoffs::new(),
             proof_backoffs: PeerBackoffs::new(),
         })
@@ -99,6 +104,10 @@ impl Reconfiguration {
         };
         let (id, epoch) = (context.options.id, bundle.epoch);
         let closing = ClosingStatement::new(bundle, id, next_bundle.compute_hash()).sign(&key);
+        (context.events).push_back(LedgerEvent::EpochClosed(
+            next_bundle.clone(),
+            closing.clone(),
+        ));
         self.own_closing = Some((epoch, closing.clone()));
         Ok(self.handle_closing(context, id, epoch, closing))
     }
@@ -177,6 +186,22 @@ impl Reconfiguration {
                 .iter()
                 .map(|message| LedgerEvent::Forward(Transmit::new(LinkId::Replica(peer), message))),
         );
+    }
+
+    /// Lets gateways prefetch the keys of the next rotation, if the registered keys have changed.
+    pub(super) fn announce_next_keys(&mut self, context: &mut Context, registry: &Registry) {
+        let configuration = registry.get_configuration();
+        if self.announced_keys != configuration.next_attestation_keys {
+            self.announced_keys
+                .clone_from(&configuration.next_attestation_keys);
+            let mut next = configuration.clone();
+            if next
+                .apply_change(&ConfigurationChange::RotateAttestationKeys)
+                .is_ok()
+            {
+                (context.events).push_back(LedgerEvent::KeysRegistered(next.trust_bundle));
+            }
+        }
     }
 
     /// Offers this replica's key for the next epoch to all replicas until the log contains it.

@@ -33,7 +33,7 @@ const PEER_QUEUE_BYTES: usize = 32 << 20;
 /// The send queue of a client: the receipts of a full backlog window.
 const CLIENT_QUEUE_BYTES: usize = 32 << 20;
 
-/// The send queue of a gateway: a delta beside the epoch changes of a subscription.
+/// The send queue of a gateway: the largest usual delta, and a backlog of attestations.
 const GATEWAY_QUEUE_BYTES: usize = 4 << 20;
 
 /// The largest request of a client that is not an operator. It fits the decision by which an

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{Digest, Epoch, SiteId};
+use qlease_core::{Digest, SiteId};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::create_site_enrolment;
 use qlease_replica::AttestationSchedule;
@@ -55,10 +55,10 @@ fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
         options.schedule = AttestationSchedule::new(200, 2000)
     });
     let offsets = ["north", "south"].map(|name| {
-        let (site, epoch) = (SiteId::from_name(name), Epoch(0));
+        let site = SiteId::from_name(name);
         cluster.reconnect_gateway(site);
         for index in ALL {
-            cluster.send_feed_request(index, FeedRequest::Subscribe { site, epoch });
+            cluster.send_feed_request(index, FeedRequest::Subscribe { site });
         }
         let start = cluster.get_time();
         cluster.run_millis(1000);

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use qlease_core::feed::delta::DeltaRequest;
-use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest};
-use qlease_core::{Digest, Epoch, SiteId, SiteVersion};
+use qlease_core::feed::{FeedFilter, FeedMessage, FeedRefusal, FeedRequest, FeedSettings};
+use qlease_core::{Digest, SiteId, SiteVersion};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_registry::{
     ClientRequest, Command, EntryError, GatewayKey, GatewayKeyChange, Outcome, Query, Request,
@@ -44,7 +44,6 @@ fn request_feed(cluster: &mut ReplicaCluster, key_hash: Digest, site_name: &str)
     for request in [
         FeedRequest::Subscribe {
             site: SiteId::from_name(site_name),
-            epoch: Epoch(0),
         },
         FeedRequest::GetDelta(DeltaRequest::WHOLE_SITE),
         FeedRequest::GetTime {
@@ -61,6 +60,13 @@ fn take_messages(cluster: &mut ReplicaCluster, key_hash: Digest) -> Vec<FeedMess
     let messages = cluster.outputs[0].subscriber_messages.drain(..);
     messages
         .filter_map(|(receiver, message)| (receiver == key_hash).then_some(message))
+        // These have only public keys.
+        .filter(|message| {
+            !matches!(
+                message,
+                FeedMessage::CurrentEpoch(_) | FeedMessage::NextBundle { .. }
+            )
+        })
         .collect()
 }
 
@@ -263,10 +269,16 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
     let filter = FeedFilter {
         version_min: SiteVersion(5),
         is_throttled: true,
-        ..FeedFilter::default()
     };
     let link = LinkId::Gateway(create_client(FIRST_KEY));
-    cluster.deliver_message(0, link, &FeedRequest::SetFilter(filter));
+    cluster.deliver_message(
+        0,
+        link,
+        &FeedRequest::Configure(FeedSettings {
+            route: None,
+            filter,
+        }),
+    );
     for key_hash in [FIRST_KEY, SECOND_KEY] {
         request_feed(&mut cluster, key_hash, "north");
     }
