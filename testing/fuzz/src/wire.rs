@@ -55,6 +55,10 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
         | check_round_trip::<FeedMessage>(input)
         | check_round_trip::<ClientRequest>(input)
         | check_client_response(input)
+        | qlease_client::Proposal::decode(input).is_ok_and(|proposal| {
+            qlease_client::Proposal::decode(&proposal.encode()) == Ok(proposal)
+        })
+        | qlease_client::OperatorRemoval::decode(input).is_ok()
         | check_round_trip::<SiteStatusRequest>(input)
         | check_round_trip::<SiteStatusResponse>(input)
         | check_round_trip::<ExposureQuery>(input)

@@ -8,6 +8,7 @@ mod duplicates;
 mod import;
 mod operator_removal;
 mod plan;
+mod proposal;
 mod reader;
 mod reads;
 
@@ -28,6 +29,7 @@ pub use self::duplicates::Duplicate;
 pub use self::import::FleetImport;
 pub use self::operator_removal::{OperatorRemoval, RemovalError};
 pub use self::plan::{FleetPlan, MissingCell};
+pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
 use crate::{Client, ClientError, ClientOptions, InputError, TimeoutDetails};

@@ -68,14 +68,14 @@ pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use fleet::{
     CellFailure, CellResults, Duplicate, Fleet, FleetChange, FleetImport, FleetPlan, InCell,
-    MissingCell, OperatorRemoval, RemovalError, RobotLocation, add_cell_prefix,
+    MissingCell, OperatorRemoval, Proposal, RemovalError, RobotLocation, add_cell_prefix,
 };
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::parse_labels;
 pub use log::{DecisionState, DecisionStatus};
 pub use options::{ClientOptions, DEFAULT_TIMEOUT};
-pub use pending::{DecisionFailure, read_decision_file};
+pub use pending::DecisionFailure;
 pub use plan_notes::{
     CorrectedId, RevocationSummary, StillRevokedRobot, UnappliedCause, UnappliedId,
 };

@@ -18,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_config::file::sync_directory;
 use qlease_config::{ConfigError, OperatorFiles, read_file};
 use qlease_core::{ClusterId, Digest, codec};
-use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX, SignedDecision};
+use qlease_registry::{DecisionDigest, REQUEST_SIZE_MAX};
 
 const DECISION_EXTENSION: &str = "decision";
 const FAILURE_EXTENSION: &str = "failure";
@@ -38,12 +38,6 @@ pub enum DecisionFailure {
     MissingApproval(String),
     /// Its saved change was discarded. A replica that holds the decision can still commit it.
     Discarded,
-}
-
-/// Reads a proposal file.
-pub fn read_decision_file(path: &Path) -> Result<SignedDecision, ConfigError> {
-    codec::decode(&read_file(path, REQUEST_SIZE_MAX as u64)?, REQUEST_SIZE_MAX)
-        .map_err(|error| ConfigError::from_message(path, format!("not a signed decision: {error}")))
 }
 
 /// Returns the directory of the key in `key_file`. Any extension but `key` is part of its name.

@@ -1,5 +1,7 @@
 //! The configuration file of the operator commands and the console.
 
+mod edit;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;

@@ -60,6 +60,14 @@ impl Diagnosis {
             remedy,
         });
     }
+
+    /// Appends the checks of `other`, and starts their names with `prefix`.
+    pub fn add_checks(&mut self, prefix: &str, other: Self) {
+        self.0.extend(other.0.into_iter().map(|check| Check {
+            name: format!("{prefix}{}", check.name),
+            ..check
+        }));
+    }
 }
 
 /// Prints the checks, and fails if one of them did.

@@ -20,7 +20,7 @@ use serde::Serialize;
 pub use self::environment::parse_arguments;
 
 /// Most items that a preview or an error list shows in text form.
-const LISTED_ITEM_COUNT_MAX: usize = 20;
+pub const LISTED_ITEM_COUNT_MAX: usize = 20;
 
 /// How long an ending process waits for the reader of standard error.
 const EXIT_OUTPUT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -115,12 +115,15 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
+    format_rows(header.into(), rows.into_iter().map(Vec::from))
+}
+
+/// Does [`format_table`] for a number of columns that is not constant.
+pub fn format_rows(header: Vec<&str>, rows: impl IntoIterator<Item = Vec<String>>) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING).set_header(header);
-    table.add_rows(
-        rows.into_iter()
-            .map(|row| row.map(|cell| escape_text(&cell))),
-    );
+    let escape_row = |row: Vec<String>| Vec::from_iter(row.iter().map(|cell| escape_text(cell)));
+    table.add_rows(rows.into_iter().map(escape_row));
     table.column_iter_mut().for_each(|column| {
         column.set_padding((0, 2));
     });
@@ -173,7 +176,8 @@ pub fn escape_text(text: &str) -> String {
     escaped
 }
 
-fn format_remainder(item_count: usize) -> String {
+/// Formats the line that follows the first items of `item_count`, if there are more.
+pub fn format_remainder(item_count: usize) -> String {
     match item_count.saturating_sub(LISTED_ITEM_COUNT_MAX) {
         0 => String::new(),
         remaining_count => format!("\n... and {remaining_count} more"),

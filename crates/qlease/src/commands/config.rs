@@ -1,13 +1,14 @@
 //! `qlease config`: generates and checks configuration files, without a connection.
 
+use std::collections::HashMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use qlease_agent::AgentConfig;
-use qlease_client::ClientOptions;
+use qlease_client::{ClientOptions, InputError};
 use qlease_config::{
-    ConfigFile, GatewayConfig, HostAddress, OperatorConfig, ReplicaConfig, read_toml,
+    ConfigFile, FleetConfig, GatewayConfig, HostAddress, ReplicaConfig, read_toml,
 };
 use qlease_core::TrustBundle;
 use qlease_monitoring::check_tls_files;
@@ -55,7 +56,7 @@ enum ConfigKind {
 
 /// A configuration whose files are readable and consistent.
 pub enum ValidConfig {
-    Operator(OperatorConfig),
+    Operator(FleetConfig),
     /// With the newest bundle that the replica has stored.
     Replica(ReplicaConfig, TrustBundle),
     Gateway(GatewayConfig),
@@ -105,13 +106,26 @@ impl ConfigArguments {
         let mut warnings = Vec::new();
         let config = match self.detect_kind()? {
             ConfigKind::Operator => {
-                let config = OperatorConfig::load(path)?;
-                ClientOptions::from_config(&config)?;
+                let config = FleetConfig::load(path)?;
+                let mut cell_names = HashMap::new();
+                for (name, cell) in config.list_cells() {
+                    let cluster_id = match ClientOptions::from_config(&cell) {
+                        // Commands still serve the other cells.
+                        Err(error) if config.cells.len() > 1 && error.path != config.key_file => {
+                            warnings.push(format!("cell {name}: {error}"));
+                            continue;
+                        }
+                        result => result?.trust_bundle.cluster,
+                    };
+                    if let Some(other) = cell_names.insert(cluster_id, name.clone()) {
+                        return Err(InputError::RepeatedCluster(other, name.clone()).into());
+                    }
+                    check_distinct(path, &cell.replica_addresses)?;
+                }
                 warnings.extend(find_storage_problem(
                     &config.key_file,
                     "trust bundles and unacknowledged revocations",
                 ));
-                check_distinct(path, &config.replica_addresses)?;
                 ValidConfig::Operator(config)
             }
             ConfigKind::Replica => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use qlease_config::{ConfigError, read_file};
-use qlease_core::{Digest, codec};
+use qlease_core::{ClusterId, Digest, codec};
 use qlease_registry::{
     Command, Configuration, ConfigurationChange, EntryError, Outcome, Rejection, SignedDecision,
 };
@@ -71,8 +71,22 @@ impl OperatorRemoval {
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let removal: Self =
             codec::decode(bytes, FILE_SIZE_MAX).map_err(|error| error.to_string())?;
-        match removal.list_keys().len() {
-            count @ 1.. if count == removal.decisions.len() => Ok(removal),
+        removal.validate().map(|()| removal)
+    }
+
+    /// Returns the ID of its cell.
+    pub fn get_cluster_id(&self) -> ClusterId {
+        self.decisions[0].decision.cluster_id
+    }
+
+    /// Computes the digest of each decision.
+    pub fn compute_digests(&self) -> Vec<Digest> {
+        Vec::from_iter(self.decisions.iter().map(SignedDecision::compute_digest))
+    }
+
+    pub(super) fn validate(&self) -> Result<(), String> {
+        match self.list_keys().len() {
+            count @ 1.. if count == self.decisions.len() => Ok(()),
             _ => Err("a decision does not remove an operator".into()),
         }
     }
@@ -164,7 +178,7 @@ impl Fleet {
         is_first_attempt: bool,
     ) -> Result<bool, RemovalError> {
         let name = || removal.name.clone();
-        let cell = self.find_cluster(removal.decisions[0].decision.cluster_id);
+        let cell = self.find_cluster(removal.get_cluster_id());
         let cell = cell.ok_or_else(|| RemovalError::OtherCluster(name()))?;
         let reader = match is_first_attempt {
             true => cell.with_timeout(cell.timeout.min(2 * REVOCATION_READ_TIMEOUT)),
@@ -191,7 +205,7 @@ impl Fleet {
         loop {
             let submit_removal = async |result: Result<OperatorRemoval, ConfigError>| {
                 let removal = result.map_err(|error| error.to_string())?;
-                let cell = self.find_cluster(removal.decisions[0].decision.cluster_id);
+                let cell = self.find_cluster(removal.get_cluster_id());
                 let result = client.submit_operator_removal(&removal, false).await;
                 result.map_err(|error| {
                     let message = format!("operator {:?} may still exist: {error}", removal.name);

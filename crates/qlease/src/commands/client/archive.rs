@@ -11,12 +11,17 @@ use qlease_config::read_trust_bundle;
 use qlease_core::TrustBundle;
 use serde_json::{Value, json};
 
+use super::fleet_session::{FleetSession, Section};
 use super::session::{OperatorSession, SessionArguments};
+use crate::exit_code::CommandError;
 use crate::terminal::{OutputFormat, create_progress_bar, format_count};
+
+/// Stands for the name of a cell in a path.
+const CELL_PLACEHOLDER: &str = "{cell}";
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
-    /// The file to write
+    /// The file to write; {cell} stands for the name of each cell
     #[arg(long = "out", value_name = "FILE")]
     output_file: PathBuf,
     /// Write only the decisions that follow those of this earlier file
@@ -73,10 +78,43 @@ pub fn load_trust_bundle(
     })
 }
 
+/// Runs `export` for each selected cell, with the cell's name in the paths of `options`.
+pub async fn export_cells(
+    options: &ExportOptions,
+    session: &FleetSession,
+    export: impl AsyncFn(&ExportOptions, &OperatorSession) -> anyhow::Result<Section>,
+) -> anyhow::Result<()> {
+    let has_placeholder = |path: &PathBuf| {
+        path.to_str()
+            .is_some_and(|text| text.contains(CELL_PLACEHOLDER))
+    };
+    let mut paths = [&options.output_file]
+        .into_iter()
+        .chain(&options.previous_file);
+    if session.fleet.get_only_cell().is_err() && !paths.all(has_placeholder) {
+        let message =
+            "each cell needs its own file; put {cell} into the file names, or pass --cell";
+        return Err(CommandError::Usage(message.into()).into());
+    }
+    let export_cell = async |cell: &OperatorSession| {
+        let insert_name = |path: &PathBuf| match (path.to_str(), cell.client.get_cell_name()) {
+            (Some(text), Some(name)) => text.replace(CELL_PLACEHOLDER, name.as_str()).into(),
+            _ => path.clone(),
+        };
+        let options = ExportOptions {
+            output_file: insert_name(&options.output_file),
+            previous_file: options.previous_file.as_ref().map(insert_name),
+            ..*options
+        };
+        export(&options, cell).await
+    };
+    session.print_outcome(session.create_sections(export_cell).await)
+}
+
 pub async fn export_archive(
     options: &ExportOptions,
     session: &OperatorSession,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Section> {
     let progress_bar = create_progress_bar(0, "decisions");
     let show_progress = |written_count, total_count| {
         progress_bar.set_length(total_count);
@@ -87,14 +125,12 @@ pub async fn export_archive(
         .export_archive(options, show_progress)
         .await
         .with_context(|| format!("cannot export to {}", options.output_file.display()))?;
-    drop(progress_bar);
-    print_part(&part, session.output);
-    Ok(())
+    Ok(create_part_section(&part))
 }
 
-pub fn print_part(part: &ExportedPart, output: OutputFormat) {
+pub fn create_part_section(part: &ExportedPart) -> Section {
     let (summary, text) = describe_part(part);
-    output.print_outcome(&summary, || text);
+    Section::new(summary, text)
 }
 
 pub fn print_archive(archive: &VerifiedArchive, output: OutputFormat) -> anyhow::Result<()> {

@@ -1,11 +1,14 @@
 //! `qlease audit`.
 
 use qlease_client::inventory::write_audit_csv;
-use qlease_client::{AuditFilter, DecisionResult, DecisionSummary};
+use qlease_client::{AuditFilter, Client, DecisionResult, DecisionSummary};
 
-use super::archive::{ArchiveArguments, ExportArguments, export_archive, print_archive};
-use super::session::{OperatorSession, SessionArguments};
-use crate::terminal::{format_count, format_table, write_output};
+use super::archive::{
+    ArchiveArguments, ExportArguments, export_archive, export_cells, print_archive,
+};
+use super::fleet_session::FleetSession;
+use super::session::SessionArguments;
+use crate::terminal::{format_count, write_output};
 
 #[derive(clap::Subcommand)]
 pub enum AuditCommand {
@@ -52,9 +55,16 @@ pub struct ListArguments {
 
 pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
-        AuditCommand::List(arguments) => list_decisions(&arguments, &session.connect()?).await,
+        AuditCommand::List(arguments) => {
+            list_decisions(&arguments, &session.connect_fleet()?).await
+        }
         AuditCommand::Export(arguments) => {
-            export_archive(&arguments.into_options(true), &session.connect()?).await
+            export_cells(
+                &arguments.into_options(true),
+                &session.connect_fleet()?,
+                export_archive,
+            )
+            .await
         }
         AuditCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
@@ -62,7 +72,7 @@ pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> a
     }
 }
 
-pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
+pub fn format_decisions(decisions: &[DecisionSummary], session: &FleetSession) -> String {
     let rows = decisions.iter().map(|decision| {
         let mut actions: Vec<_> = decision.entries.iter().map(|entry| entry.action).collect();
         actions.sort_unstable();
@@ -81,7 +91,7 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
                 },
             ),
         };
-        [
+        let row = [
             decision.sequence.to_string(),
             decision.created_at.clone(),
             match &decision.person {
@@ -93,9 +103,10 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
             target,
             result,
             decision.reason.clone(),
-        ]
+        ];
+        (decision.cell.clone(), row)
     });
-    format_table(
+    session.format_table(
         [
             "SEQUENCE",
             "TIME",
@@ -105,14 +116,12 @@ pub fn format_decisions(decisions: &[DecisionSummary]) -> String {
             "RESULT",
             "REASON",
         ],
+        0,
         rows,
     )
 }
 
-async fn list_decisions(
-    arguments: &ListArguments,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+async fn list_decisions(arguments: &ListArguments, session: &FleetSession) -> anyhow::Result<()> {
     let (first_sequence, limit) = arguments
         .first_sequence
         .map_or((1, arguments.limit), |first| (first, usize::MAX));
@@ -123,19 +132,21 @@ async fn list_decisions(
         since: arguments.since.clone(),
         until: arguments.until.clone(),
     };
-    let mut search = session
-        .client
-        .search_decisions(&filter, first_sequence..=u64::MAX)
-        .await?;
-    let mut decisions = match arguments.is_csv {
-        true => search.read_matching_entries(limit).await?,
-        false => search.read_matches(limit).await?,
+    let read_decisions = async |cell: &Client| {
+        let mut search = (cell.search_decisions(&filter, first_sequence..=u64::MAX)).await?;
+        match arguments.is_csv {
+            true => search.read_matching_entries(limit).await,
+            false => search.read_matches(limit).await,
+        }
     };
+    let (lists, result) = (session.fleet.ask_cells(read_decisions).await).into_partial()?;
+    let mut decisions =
+        DecisionSummary::merge_lists(lists.into_iter().map(|(_, list)| list), limit);
     decisions.reverse();
     if arguments.is_csv {
-        return write_output(|output| write_audit_csv(output, &decisions));
+        write_output(|output| write_audit_csv(output, &decisions))?;
+    } else {
+        (session.output).print_result(&decisions, || format_decisions(&decisions, session))?;
     }
-    session
-        .output
-        .print_result(&decisions, || format_decisions(&decisions))
+    Ok(result?)
 }

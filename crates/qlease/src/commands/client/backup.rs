@@ -10,10 +10,11 @@ use qlease_client::archive::{ArchiveError, ExportOptions};
 use self::difference::DifferenceArguments;
 use self::offline::OfflineArguments;
 use super::archive::{
-    ArchiveArguments, ExportArguments, export_archive, print_archive, print_part,
+    ArchiveArguments, ExportArguments, create_part_section, export_archive, export_cells,
+    print_archive,
 };
+use super::fleet_session::Section;
 use super::session::{OperatorSession, SessionArguments};
-use crate::terminal::print_note;
 
 #[derive(clap::Subcommand)]
 #[command(
@@ -45,9 +46,9 @@ pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> 
         } => {
             let options = export.into_options(false);
             if without_log {
-                export_state(&options, &session.connect()?).await
+                export_cells(&options, &session.connect_fleet()?, export_state).await
             } else if offline.data_directories.is_empty() {
-                create_backup(&options, &session.connect()?).await
+                export_cells(&options, &session.connect_fleet()?, create_backup).await
             } else {
                 offline.create_backup(&options, session)
             }
@@ -60,9 +61,13 @@ pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> 
 }
 
 /// Writes the state if no replica supplies an entry, unless that would replace a file with the log.
-async fn create_backup(options: &ExportOptions, session: &OperatorSession) -> anyhow::Result<()> {
-    let Err(error) = export_archive(options, session).await else {
-        return Ok(());
+async fn create_backup(
+    options: &ExportOptions,
+    session: &OperatorSession,
+) -> anyhow::Result<Section> {
+    let error = match export_archive(options, session).await {
+        Ok(section) => return Ok(section),
+        Err(error) => error,
     };
     let Some(ArchiveError::Client(ClientError::LogUnavailable(sequence))) = error.downcast_ref()
     else {
@@ -71,15 +76,17 @@ async fn create_backup(options: &ExportOptions, session: &OperatorSession) -> an
     if options.previous_file.is_some() || options.output_file.exists() {
         return Err(error.context("the log is incomplete; write a new file with --without-log"));
     }
-    print_note(format_args!(
-        "warning: no replica supplies audit log entry {sequence}, so the backup has the state without the log"
-    ));
+    session.print_warnings(&[format!(
+        "no replica supplies audit log entry {sequence}, so the backup has the state without the log"
+    )]);
     export_state(options, session).await
 }
 
-async fn export_state(options: &ExportOptions, session: &OperatorSession) -> anyhow::Result<()> {
+async fn export_state(
+    options: &ExportOptions,
+    session: &OperatorSession,
+) -> anyhow::Result<Section> {
     let part = (session.client.export_state(options).await)
         .with_context(|| format!("cannot export to {}", options.output_file.display()))?;
-    print_part(&part, session.output);
-    Ok(())
+    Ok(create_part_section(&part))
 }

@@ -8,7 +8,7 @@ use qlease_core::{ReplicaId, SignatureSuite};
 use qlease_registry::{ConfigurationChange, check_retired_replica_keys};
 use serde_json::json;
 
-use super::decision::{ProposalArguments, propose_change};
+use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
 
 #[derive(clap::Subcommand)]

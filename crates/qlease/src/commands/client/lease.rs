@@ -5,9 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use qlease_agent::{GatewayResolver, bind_udp_socket};
-use qlease_client::{Client, format_time};
+use qlease_client::{ClientError, Fleet, InputError, format_time};
 use qlease_clock::read_clocks;
-use qlease_config::{HostAddress, OutputKind, read_file, read_trust_bundle, write_output_file};
+use qlease_config::{
+    CellConfig, CellName, HostAddress, OutputKind, read_file, read_trust_bundle, write_output_file,
+};
 use qlease_core::lease::LEASE_SIZE_MAX;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
@@ -19,7 +21,7 @@ use qlease_robot::{ConservativeReason, RobotConfig, RobotSettings};
 use serde::Serialize;
 
 use super::session::SessionArguments;
-use crate::exit_code::CommandError;
+use crate::exit_code::{CommandError, name_cell};
 
 #[derive(clap::Subcommand)]
 pub enum LeaseCommand {
@@ -57,6 +59,8 @@ pub struct VerifyArguments {
 
 #[derive(Serialize)]
 struct LeaseReport {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cell: Option<CellName>,
     robot_id: RobotId,
     site_id: SiteId,
     zone_ids: Vec<ZoneId>,
@@ -76,9 +80,11 @@ pub async fn run_command(command: LeaseCommand, session: &SessionArguments) -> a
         LeaseCommand::Verify(arguments) => verify_lease_file(&arguments, session)?,
     };
     session.output.print_outcome(&report, || {
+        let cell = report.cell.as_ref().map(|name| format!(" in cell {name}"));
         format!(
-            "Lease of {} is valid for {} ms: site version {}, epoch {}, {} signatures, expiry {}",
+            "Lease of {}{} is valid for {} ms: site version {}, epoch {}, {} signatures, expiry {}",
             report.robot_id,
+            cell.unwrap_or_default(),
             report.remaining_ms,
             report.site_version,
             report.epoch,
@@ -94,15 +100,23 @@ async fn fetch_lease_file(
     session: &SessionArguments,
 ) -> anyhow::Result<LeaseReport> {
     let robot_id = &arguments.robot_id;
-    let site_name = match arguments.site_name {
-        Some(site_name) => site_name,
-        None => find_site_name(&session.connect()?.client, robot_id).await?,
+    let fleet_config = session.load_selected_cells()?;
+    let (cell, site_name) = match arguments.site_name {
+        Some(site_name) => (None, site_name),
+        None => find_site_name(&session.connect_fleet()?.fleet, robot_id).await?,
     };
-    let operator_config = session.load_config()?;
-    let addresses = operator_config.gateways.get(&site_name);
-    let addresses = addresses.with_context(|| {
-        format!("the operator configuration has no gateways for site {site_name:?}")
-    })?;
+    let (names, configs): (Vec<_>, Vec<_>) = (fleet_config.list_cells())
+        .filter(|(name, _)| cell.as_ref().is_none_or(|cell| cell == *name))
+        .filter(|(_, config)| config.gateways.contains_key(&site_name))
+        .unzip();
+    let operator_config = match &configs[..] {
+        [] => bail!("the operator configuration has no gateways for site {site_name:?}"),
+        [config] => config,
+        _ => bail!(ClientError::from(InputError::SeveralCells(
+            names.into_iter().cloned().collect()
+        ))),
+    };
+    let addresses = &operator_config.gateways[&site_name];
     let (socket, gateways) = open_socket(addresses).await?;
     let config = RobotConfig {
         robot_id: robot_id.clone(),
@@ -136,7 +150,8 @@ async fn fetch_lease_file(
             ));
         }
     }
-    let report = verify_lease(&lease, &bundle)?;
+    let mut report = verify_lease(&lease, &bundle)?;
+    report.cell = fleet_config.has_cell_tables.then(|| names[0].clone());
     write_output_file(
         &arguments.output_file,
         &lease.encode(),
@@ -149,15 +164,24 @@ fn verify_lease_file(
     arguments: &VerifyArguments,
     session: &SessionArguments,
 ) -> anyhow::Result<LeaseReport> {
-    let bundle = match &arguments.trust_bundle_file {
-        Some(path) => read_trust_bundle(path)?,
-        None => session.load_config()?.read_newest_trust_bundle()?,
+    let bundles = match &arguments.trust_bundle_file {
+        Some(path) => vec![(None, read_trust_bundle(path)?)],
+        None => read_cell_bundles(arguments.site_name.as_deref(), session)?,
     };
     let path = &arguments.lease_file;
     let lease = Lease::decode(&read_file(path, LEASE_SIZE_MAX as u64)?)
         .with_context(|| format!("{} is not a lease", path.display()))?;
-    let report = verify_lease(&lease, &bundle)
-        .with_context(|| format!("{} is not valid", path.display()))?;
+    let results = bundles.into_iter().map(|(cell, bundle)| {
+        let report =
+            verify_lease(&lease, &bundle).map_err(|error| name_cell(error, cell.as_ref()))?;
+        anyhow::Ok(LeaseReport { cell, ..report })
+    });
+    let (reports, errors): (Vec<_>, Vec<_>) = results.partition(Result::is_ok);
+    let Some(Ok(report)) = reports.into_iter().next() else {
+        let errors = errors.into_iter().filter_map(Result::err);
+        let causes = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+        bail!("{} is not valid: {}", path.display(), causes.join("\n"));
+    };
     if let Some(site_name) = &arguments.site_name {
         ensure!(
             report.site_id == SiteId::from_name(site_name),
@@ -168,10 +192,28 @@ fn verify_lease_file(
     Ok(report)
 }
 
+/// Reads the bundles of the cells that list gateways of `site`, or of all cells if none does.
+fn read_cell_bundles(
+    site: Option<&str>,
+    session: &SessionArguments,
+) -> anyhow::Result<Vec<(Option<CellName>, TrustBundle)>> {
+    let mut config = session.load_selected_cells()?;
+    let has_site = |cell: &CellConfig| site.is_some_and(|site| cell.gateways.contains_key(site));
+    if config.cells.values().any(has_site) {
+        config.cells.retain(|_, cell| has_site(cell));
+    }
+    let bundles = config.list_cells().map(|(name, cell)| {
+        let name = config.has_cell_tables.then(|| name.clone());
+        Ok((name, cell.read_newest_trust_bundle()?))
+    });
+    bundles.collect()
+}
+
 fn verify_lease(lease: &Lease, bundle: &TrustBundle) -> anyhow::Result<LeaseReport> {
     let now = read_clocks();
     let verified = lease.verify(bundle, now)?;
     Ok(LeaseReport {
+        cell: None,
         site_id: verified.site,
         zone_ids: verified.grant.zones.iter().collect(),
         key_hash: verified.grant.key_hash,
@@ -193,14 +235,20 @@ fn verify_lease(lease: &Lease, bundle: &TrustBundle) -> anyhow::Result<LeaseRepo
     })
 }
 
-async fn find_site_name(client: &Client, robot_id: &RobotId) -> anyhow::Result<String> {
+async fn find_site_name(
+    fleet: &Fleet,
+    robot_id: &RobotId,
+) -> anyhow::Result<(Option<CellName>, String)> {
+    let (client, _) = fleet.locate_robot(robot_id).await?;
     let (sites, record) =
         tokio::try_join!(client.get_site_directory(), client.get_robot(robot_id))?;
     let site_name = sites
         .describe_robot(robot_id, &record)
         .site
         .filter(|_| record.status == RobotStatus::Active);
-    site_name.with_context(|| format!("no lease for robot {robot_id}: it is {}", record.status))
+    let site_name = site_name
+        .with_context(|| format!("no lease for robot {robot_id}: it is {}", record.status))?;
+    Ok((client.get_cell_name().cloned(), site_name))
 }
 
 /// Opens a socket for every IP version of the host, and resolves `addresses` for it.

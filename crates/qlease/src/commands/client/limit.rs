@@ -1,11 +1,12 @@
 //! `qlease limit`: the limits on the permanent records that site operators add.
 
+use qlease_client::{Client, ClientError};
 use qlease_registry::{Command, LimitScope};
-use serde_json::json;
+use serde::Serialize;
 
+use super::fleet_session::FleetSession;
 use super::operator::find_fingerprint;
-use super::session::{DecisionArguments, OperatorSession};
-use crate::terminal::format_table;
+use super::session::DecisionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum LimitCommand {
@@ -25,14 +26,44 @@ pub enum LimitCommand {
     },
 }
 
-pub async fn run_command(command: LimitCommand, session: &OperatorSession) -> anyhow::Result<()> {
+#[derive(Serialize)]
+struct Usage {
+    scope: &'static str,
+    name: String,
+    count: u64,
+    limit: u64,
+    #[serde(skip)]
+    unit: &'static str,
+}
+
+pub async fn run_command(command: LimitCommand, session: &FleetSession) -> anyhow::Result<()> {
     let LimitCommand::Reset {
         site,
         operator,
         decision,
     } = command
     else {
-        return list_limits(session).await;
+        let format_usage = |usage: &Usage| {
+            let Usage {
+                scope,
+                name,
+                count,
+                limit,
+                unit,
+            } = usage;
+            [
+                scope.to_string(),
+                name.clone(),
+                format!("{count} of {limit} {unit}"),
+            ]
+        };
+        return session
+            .print_items(list_limits, ["SCOPE", "NAME", "USAGE"], format_usage)
+            .await;
+    };
+    let session = match &site {
+        Some(name) => session.find_site_cell(name).await?,
+        None => session.get_only_cell()?,
     };
     let client = &session.client;
     let scope = match site {
@@ -50,14 +81,13 @@ pub async fn run_command(command: LimitCommand, session: &OperatorSession) -> an
         .await
 }
 
-async fn list_limits(session: &OperatorSession) -> anyhow::Result<()> {
-    let client = &session.client;
+async fn list_limits(client: &Client) -> Result<Vec<Usage>, ClientError> {
     let (usages, sites, configuration) = tokio::try_join!(
         client.list_limit_usage(),
         client.get_full_site_directory(),
         client.get_configuration()
     )?;
-    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    let mut values = Vec::new();
     for usage in usages {
         let (scope, name, unit) = match usage.scope {
             LimitScope::Site(site_id) => ("site", sites.get_site_name(site_id), "retired keys"),
@@ -69,10 +99,13 @@ async fn list_limits(session: &OperatorSession) -> anyhow::Result<()> {
             }
         };
         let (count, limit) = (usage.count, usage.scope.get_count_max());
-        values.push(json!({ "scope": scope, "name": name, "count": count, "limit": limit }));
-        rows.push([scope.into(), name, format!("{count} of {limit} {unit}")]);
+        values.push(Usage {
+            scope,
+            name,
+            count,
+            limit,
+            unit,
+        });
     }
-    session
-        .output
-        .print_result(&values, || format_table(["SCOPE", "NAME", "USAGE"], rows))
+    Ok(values)
 }

@@ -3,14 +3,18 @@
 pub mod archive;
 mod audit;
 mod backup;
+mod cell;
 mod cluster;
 mod decision;
 mod deployment;
+mod fleet_session;
 mod gateway_key;
 mod lease;
 mod limit;
 mod operator;
+mod operator_removal;
 mod pending;
+mod proposal;
 mod report;
 mod robot;
 mod rules;
@@ -26,6 +30,8 @@ use self::session::SessionArguments;
 pub enum ClientCommand {
     /// Show the state of the replicas and how many more may fail
     Status(SessionArguments),
+    /// List, add and remove the cells of the configuration
+    Cell(CommandGroup<cell::CellCommand>),
     /// List and create sites
     Site(CommandGroup<site::SiteCommand>),
     /// List and create zones
@@ -73,36 +79,37 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
 
 async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
     match command {
-        ClientCommand::Status(session) => status::show_status(&session.connect()?).await,
+        ClientCommand::Status(session) => status::show_status(&session.connect_fleet()?).await,
+        ClientCommand::Cell(group) => cell::run_command(group.command, &group.session),
         ClientCommand::Site(group) => {
-            site::run_site_command(group.command, &group.session.connect()?).await
+            site::run_site_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::Zone(group) => {
-            site::run_zone_command(group.command, &group.session.connect()?).await
+            site::run_zone_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::Robot(group) => robot::run_command(group.command, &group.session).await,
         ClientCommand::Decision(group) => {
             let session = match group.command {
                 decision::DecisionCommand::Approve { .. }
-                | decision::DecisionCommand::Submit { .. } => group.session.connect()?,
+                | decision::DecisionCommand::Submit { .. } => group.session.connect_fleet()?,
                 _ => group.session.connect_for_removals()?,
             };
             decision::run_command(group.command, &session).await
         }
         ClientCommand::Operator(group) => {
-            operator::run_command(group.command, &group.session.connect()?).await
+            operator::run_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::GatewayKey(group) => {
-            gateway_key::run_command(group.command, &group.session.connect()?).await
+            gateway_key::run_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::Cluster(group) => {
             cluster::run_command(group.command, &group.session.connect()?).await
         }
         ClientCommand::Rules(group) => {
-            rules::run_command(group.command, &group.session.connect()?).await
+            rules::run_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::Limit(group) => {
-            limit::run_command(group.command, &group.session.connect()?).await
+            limit::run_command(group.command, &group.session.connect_fleet()?).await
         }
         ClientCommand::Lease(group) => lease::run_command(group.command, &group.session).await,
         ClientCommand::Audit(group) => audit::run_command(group.command, &group.session).await,

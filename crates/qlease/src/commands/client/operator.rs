@@ -1,18 +1,22 @@
 //! `qlease operator`.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use qlease_client::{Client, ClientError, InputError, Proposal};
 use qlease_config::read_public_key;
 use qlease_core::Digest;
 use qlease_registry::{Configuration, ConfigurationChange, Operator, Role};
 use serde_json::json;
 
-use super::decision::{ProposalArguments, propose_change};
+use super::fleet_session::{FleetSession, Section};
+use super::operator_removal::remove_operator;
+use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
 use crate::commands::doctor::operators::{find_lockout_warning, list_token_warnings};
 use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_table, print_notes};
+use crate::terminal::{format_count, format_table};
 
 #[derive(clap::Subcommand)]
 pub enum OperatorCommand {
@@ -36,7 +40,7 @@ pub enum OperatorCommand {
     },
     /// Remove an operator; its key stops working at once (known issue: gateways can be late)
     Remove {
-        /// The operator's name
+        /// The operator's name, or with cells also the fingerprint of its key
         name: String,
         #[command(flatten)]
         proposal: ProposalArguments,
@@ -62,13 +66,24 @@ pub enum RoleName {
     Viewer,
 }
 
-pub async fn run_command(
-    command: OperatorCommand,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
-    let configuration = session.client.get_configuration().await?;
-    let (change, proposal) = match command {
-        OperatorCommand::List => return list_operators(&configuration, session).await,
+pub async fn run_command(command: OperatorCommand, session: &FleetSession) -> anyhow::Result<()> {
+    let read_configurations =
+        async || (session.fleet.ask_cells(Client::get_configuration).await).require_all();
+    let (mut changes, proposal) = match command {
+        OperatorCommand::List => {
+            return session.print_result(session.create_sections(list_operators).await);
+        }
+        OperatorCommand::Remove { name, proposal } if session.fleet.has_cell_names() => {
+            return remove_operator(&name, &proposal, session).await;
+        }
+        OperatorCommand::Remove { name, proposal } => {
+            let session = &session.get_only_cell()?;
+            let configuration = session.client.get_configuration().await?;
+            let key = find_fingerprint(&configuration, &name)?;
+            print_removal_warnings(&[key].into(), &configuration, session).await;
+            let change = ConfigurationChange::RemoveOperator(key);
+            return propose_change(change, &configuration, &proposal, session).await;
+        }
         OperatorCommand::Add {
             name,
             public_key_file,
@@ -76,45 +91,69 @@ pub async fn run_command(
             site_names,
             proposal,
         } => {
-            let public_key = read_public_key(&public_key_file)?;
-            let role = resolve_role(role, &site_names, session).await?;
-            (
+            let (cells, public_key) = (
+                read_configurations().await?,
+                read_public_key(&public_key_file)?,
+            );
+            let roles = resolve_roles(role, &site_names, session).await?.into_iter();
+            let changes = roles.map(|role| {
+                let (name, public_key) = (name.clone(), public_key.clone());
                 ConfigurationChange::AddOperator(Operator {
                     name,
                     public_key,
                     role,
-                }),
+                })
+            });
+            (Vec::from_iter(cells.into_iter().zip(changes)), proposal)
+        }
+        OperatorCommand::SetThreshold { count, proposal } => {
+            let cells = read_configurations().await?;
+            for (cell, configuration) in &cells {
+                let mut next = configuration.clone();
+                next.approval_threshold = count;
+                if next != *configuration {
+                    (session.open_cell(cell))
+                        .print_warnings(find_lockout_warning(&next).as_slice());
+                }
+            }
+            let change = ConfigurationChange::SetApprovalThreshold(count);
+            (
+                Vec::from_iter(cells.into_iter().zip(std::iter::repeat(change))),
                 proposal,
             )
         }
-        OperatorCommand::Remove { name, proposal } => (
-            ConfigurationChange::RemoveOperator(find_fingerprint(&configuration, &name)?),
-            proposal,
-        ),
-        OperatorCommand::SetThreshold { count, proposal } => {
-            (ConfigurationChange::SetApprovalThreshold(count), proposal)
-        }
     };
+    // The command can be repeated for the cells that it missed, and for new ones.
+    let is_needed = |((_, configuration), change): &(
+        (Client, Configuration),
+        ConfigurationChange,
+    )| {
+        !matches!(change, ConfigurationChange::AddOperator(operator) if configuration.operators.values().any(|other| other == operator))
+    };
+    if changes.iter().any(is_needed) {
+        changes.retain(is_needed);
+    }
+    let (configurations, changes): (Vec<_>, Vec<_>) = changes.into_iter().unzip();
+    let decisions = (configurations.iter().zip(changes)).map(|((cell, configuration), change)| {
+        proposal.sign_change(cell, change, configuration.version)
+    });
+    (proposal.propose(Proposal::new(decisions.collect()), &configurations, session)).await
+}
+
+/// Prints what the removal of `keys` leaves behind.
+pub async fn print_removal_warnings(
+    keys: &BTreeSet<Digest>,
+    configuration: &Configuration,
+    session: &OperatorSession,
+) {
+    let warnings = list_token_warnings(&session.client, |author| keys.contains(author)).await;
+    // The removal of a stolen key must not depend on this read.
+    session.print_warnings(
+        &warnings.unwrap_or_else(|error| vec![format!("cannot read the join tokens: {error}")]),
+    );
     let mut next = configuration.clone();
-    match &change {
-        ConfigurationChange::SetApprovalThreshold(count) => next.approval_threshold = *count,
-        ConfigurationChange::RemoveOperator(fingerprint) => {
-            next.operators.remove(fingerprint);
-            let warnings =
-                list_token_warnings(&session.client, |author| author == fingerprint).await;
-            // The removal of a stolen key must not depend on this read.
-            print_notes(
-                "warning",
-                &warnings
-                    .unwrap_or_else(|error| vec![format!("cannot read the join tokens: {error}")]),
-            );
-        }
-        _ => {}
-    }
-    if next != configuration {
-        print_notes("warning", find_lockout_warning(&next).as_slice());
-    }
-    propose_change(change, &configuration, &proposal, session).await
+    next.operators.retain(|key, _| !keys.contains(key));
+    session.print_warnings(find_lockout_warning(&next).as_slice());
 }
 
 pub fn find_fingerprint(configuration: &Configuration, name: &str) -> anyhow::Result<Digest> {
@@ -124,24 +163,38 @@ pub fn find_fingerprint(configuration: &Configuration, name: &str) -> anyhow::Re
         .with_context(|| format!("operator {name:?} does not exist"))
 }
 
-async fn resolve_role(
+/// Returns the role in each selected cell. A cell without any of the sites gets a viewer, because an
+/// enrolment and a revocation read every cell.
+async fn resolve_roles(
     role: RoleName,
     site_names: &[String],
-    session: &OperatorSession,
-) -> anyhow::Result<Role> {
+    session: &FleetSession,
+) -> anyhow::Result<Vec<Role>> {
+    let cell_count = session.fleet.get_cells().len();
     match (role, site_names) {
-        (RoleName::Administrator, []) => Ok(Role::Administrator),
-        (RoleName::Viewer, []) => Ok(Role::Viewer),
+        (RoleName::Administrator, []) => Ok(vec![Role::Administrator; cell_count]),
+        (RoleName::Viewer, []) => Ok(vec![Role::Viewer; cell_count]),
         (RoleName::SiteOperator | RoleName::Responder, [_, ..]) => {
-            let sites = session.client.get_site_directory().await?;
-            let site_ids = site_names
-                .iter()
-                .map(|name| sites.find_site(name).map(|site| site.id));
-            let site_ids = site_ids.collect::<Result<_, _>>()?;
-            Ok(match role {
-                RoleName::Responder => Role::Responder(site_ids),
-                _ => Role::SiteOperator(site_ids),
-            })
+            let cells =
+                (session.fleet.ask_cells(Client::get_site_directory).await).require_all()?;
+            let is_unknown = |name: &&String| {
+                cells
+                    .iter()
+                    .all(|(_, sites)| sites.find_site(name).is_err())
+            };
+            if let Some(name) = site_names.iter().find(is_unknown) {
+                return Err(ClientError::from(InputError::UnknownSite(name.clone())).into());
+            }
+            Ok(Vec::from_iter(cells.iter().map(|(_, sites)| {
+                let site_ids = site_names
+                    .iter()
+                    .filter_map(|name| Some(sites.find_site(name).ok()?.id));
+                match role {
+                    _ if site_ids.clone().next().is_none() => Role::Viewer,
+                    RoleName::Responder => Role::Responder(site_ids.collect()),
+                    _ => Role::SiteOperator(site_ids.collect()),
+                }
+            })))
         }
         _ => Err(CommandError::Usage(
             "--role responder or site-operator needs --site, and other roles take none".into(),
@@ -150,11 +203,9 @@ async fn resolve_role(
     }
 }
 
-async fn list_operators(
-    configuration: &Configuration,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
-    print_notes("warning", find_lockout_warning(configuration).as_slice());
+async fn list_operators(session: &OperatorSession) -> anyhow::Result<Section> {
+    let configuration = &session.client.get_configuration().await?;
+    session.print_warnings(find_lockout_warning(configuration).as_slice());
     let sites = session.client.get_full_site_directory().await?;
     let mut rows: Vec<_> = configuration
         .operators
@@ -172,11 +223,8 @@ async fn list_operators(
     let threshold = usize::from(configuration.approval_threshold);
     let summary =
         json!({ "approval_threshold": threshold, "operators": operators.collect::<Vec<_>>() });
-    session.output.print_result(&summary, || {
-        let table = format_table(["OPERATOR", "ROLE", "KEY FINGERPRINT"], rows);
-        format!(
-            "{table}\n\nA change of operators or replicas needs {}.",
-            format_count(threshold, "administrator")
-        )
-    })
+    let table = format_table(["OPERATOR", "ROLE", "KEY FINGERPRINT"], rows);
+    let administrators = format_count(threshold, "administrator");
+    let text = format!("{table}\n\nA change of operators or replicas needs {administrators}.");
+    Ok(Section::new(summary, text))
 }

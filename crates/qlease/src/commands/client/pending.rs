@@ -1,63 +1,116 @@
 //! `qlease decision pending`, `resend` and `discard`.
 
+use std::collections::{BTreeMap, HashMap};
+use std::fmt::Display;
+
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use qlease_client::{ChangeState, SignedChange, format_time};
-use qlease_registry::DecisionDigest;
-use serde_json::json;
+use qlease_client::{
+    ChangeReport, ChangeState, Client, FleetChange, InCell, OperatorRemoval, add_cell_prefix,
+    format_time,
+};
+use qlease_core::ClusterId;
+use qlease_registry::{DecisionDigest, SignedDecision};
+use serde_json::{Value, json};
 
+use super::fleet_session::FleetSession;
+use super::operator_removal::{discard_removals, send_removals};
 use super::report::{check_report, format_report};
-use super::session::OperatorSession;
 use super::unsaved::print_unsaved_removals;
-use crate::exit_code::CommandError;
-use crate::terminal::{Confirmation, escape_text, format_count, format_table, print_note};
+use crate::exit_code::{CommandError, join_errors, name_cell};
+use crate::terminal::{Confirmation, escape_text, format_count, print_note};
 
+/// Applies to each cell, so that none waits for a silent one.
 const CONCURRENT_DECISION_COUNT_MAX: usize = 32;
 
-pub fn list_pending_decisions(session: &OperatorSession) -> anyhow::Result<()> {
-    let (changes, load_result) = load_changes(session);
+/// The saved decisions of the selected cells.
+struct SavedDecisions {
+    changes: Vec<FleetChange>,
+    removals: Vec<OperatorRemoval>,
+    /// An unreadable file must not hold back the other decisions, so its error is kept beside them.
+    load_result: anyhow::Result<()>,
+}
+
+pub fn list_pending_decisions(session: &FleetSession) -> anyhow::Result<()> {
+    let saved = SavedDecisions::load(&[], session);
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    for signed in changes.iter().flat_map(|change| &change.decisions) {
-        let (digest, reason) = (signed.compute_digest(), &signed.decision.reason);
-        let created_at = format_time(signed.decision.created_at);
+    let mut add_row = |signed: &SignedDecision, action: &str, target: String, mut value: Value| {
+        let (digest, decision) = (signed.compute_digest(), &signed.decision);
+        let (created_at, reason) = (format_time(decision.created_at), decision.reason.clone());
+        let cell =
+            (session.fleet.find_cluster(decision.cluster_id)).and_then(Client::get_cell_name);
+        let fields = json!({ "digest": digest, "cluster_id": decision.cluster_id, "created_at": created_at, "action": action, "reason": reason });
+        for (key, field) in fields.as_object().into_iter().flatten() {
+            value[key] = field.clone();
+        }
+        if let Some(name) = cell {
+            value["cell"] = json!(name);
+        }
+        values.push(value);
+        rows.push((
+            cell.cloned(),
+            [
+                digest.to_string(),
+                created_at,
+                action.into(),
+                target,
+                reason,
+            ],
+        ));
+    };
+    for (cell, signed) in saved.changes.iter().flat_map(FleetChange::iter_decisions) {
         let entries = signed.decision.command.get_robot_changes();
-        let action = entries[0].action.get_name();
         let robot_ids: Vec<_> = entries.iter().map(|entry| &entry.robot_id).collect();
         let target = match robot_ids[..] {
             [robot_id] => robot_id.to_string(),
             _ => format_count(robot_ids.len(), "robot"),
         };
-        if let Some(mismatch) = session.client.describe_cluster_mismatch(signed) {
+        if let Some(mismatch) = cell.describe_cluster_mismatch(signed) {
             print_note(format_args!("warning: {mismatch}"));
         }
-        values.push(json!({ "digest": digest, "cluster_id": signed.decision.cluster_id, "created_at": created_at, "action": action, "ids": robot_ids, "reason": reason }));
-        rows.push([
-            digest.to_string(),
-            created_at,
-            action.into(),
+        add_row(
+            signed,
+            entries[0].action.get_name(),
             target,
-            reason.clone(),
-        ]);
+            json!({ "ids": robot_ids }),
+        );
+    }
+    for OperatorRemoval {
+        name, decisions, ..
+    } in &saved.removals
+    {
+        for signed in decisions {
+            add_row(
+                signed,
+                "remove_operator",
+                name.clone(),
+                json!({ "ids": [], "operator": name }),
+            );
+        }
     }
     session.output.print_result(&values, || {
-        format_table(["DIGEST", "TIME", "ACTION", "TARGET", "REASON"], rows)
+        session.format_table(["DIGEST", "TIME", "ACTION", "TARGET", "REASON"], 1, rows)
     })?;
     print_unsaved_removals(session)?;
-    load_result
+    saved.load_result
 }
 
 pub async fn resend_pending_decisions(
     digests: &[DecisionDigest],
     confirmation: &Confirmation,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
-    let (mut changes, load_result) = select_changes(digests, session);
+    let SavedDecisions {
+        mut changes,
+        removals,
+        load_result,
+    } = SavedDecisions::load(digests, session);
     // The reports are printed last, and an interruption before that must not lose a rejection.
-    changes.iter_mut().for_each(SignedChange::keep_failure);
-    let submissions = stream::iter(&mut changes).map(|change| session.send_change(change));
-    let mut reports: Vec<_> = submissions
-        .buffered(CONCURRENT_DECISION_COUNT_MAX)
-        .collect()
-        .await;
+    changes.iter_mut().for_each(FleetChange::keep_failure);
+    let (mut reports, (sections, has_pending_removal)) = tokio::join!(
+        send_changes(&mut changes, session),
+        send_removals(&removals, false, session)
+    );
     for (change, report) in changes.iter_mut().zip(&mut reports) {
         let format_question = || {
             let (decision, entry) = (&report.decisions[0], &report.entries[0]);
@@ -76,29 +129,47 @@ pub async fn resend_pending_decisions(
             *report = session.send_change(change).await;
         }
     }
-    session
-        .output
-        .print_outcome(&reports, || match reports[..] {
-            [] if load_result.is_ok() => "No decision is pending.".into(),
-            [] => "No decision was sent.".into(),
-            _ => reports
-                .iter()
-                .map(format_report)
-                .collect::<Vec<_>>()
-                .join("\n"),
-        });
-    let errors = Vec::from_iter(
+    let mut values = Vec::from_iter(reports.iter().map(|report| json!(report)));
+    let mut lines = Vec::from_iter(reports.iter().map(format_report));
+    let mut errors = Vec::new();
+    for (cell, section) in sections {
+        match section {
+            Ok(section) => {
+                lines.push(add_cell_prefix(cell.as_ref(), section.text));
+                values.push(json!(InCell {
+                    cell,
+                    value: section.value
+                }));
+            }
+            Err(error) => errors.push(name_cell(error, cell.as_ref())),
+        }
+    }
+    session.output.print_outcome(&values, || match lines[..] {
+        [] if load_result.is_ok() && removals.is_empty() => "No decision is pending.".into(),
+        [] => "No decision was sent.".into(),
+        _ => lines.join("\n"),
+    });
+    // The caller repeats the command while any outcome is unknown, so only the last run deletes failures.
+    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
+    let report_errors = Vec::from_iter(
         reports
             .iter()
             .filter_map(|report| check_report(report).err()),
     );
-    // The caller repeats the command while any outcome is unknown, so only the last run deletes failures.
-    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
-    let is_last_run = !errors.iter().any(is_unknown);
+    let is_last_run = !has_pending_removal && !report_errors.iter().any(is_unknown);
+    errors.extend(
+        report_errors
+            .into_iter()
+            .max_by_key(is_unknown)
+            .map(Into::into),
+    );
+    if is_last_run {
+        discard_removals(&removals, session);
+    }
     for (change, report) in changes.iter_mut().zip(&reports) {
         if is_last_run
             && report.state.is_final()
-            && let Err(error) = session.client.discard_change(change)
+            && let Err(error) = change.discard_change()
         {
             print_note(format_args!(
                 "warning: cannot delete a finished decision: {error}"
@@ -110,17 +181,35 @@ pub async fn resend_pending_decisions(
     } else {
         Ok(())
     };
-    if let Some(error) = errors.into_iter().max_by_key(is_unknown) {
-        return Err(error.into());
+    join_errors(errors).and(load_result).and(unsaved_result)
+}
+
+/// Returns the report of each of `changes`, in order.
+async fn send_changes(changes: &mut [FleetChange], session: &FleetSession) -> Vec<ChangeReport> {
+    let mut by_cluster = HashMap::<_, Vec<_>>::new();
+    for (index, change) in changes.iter_mut().enumerate() {
+        (by_cluster.entry(get_cluster_id(change)).or_default()).push((index, change));
     }
-    load_result.and(unsaved_result)
+    let submissions = by_cluster.into_values().map(|changes| {
+        stream::iter(changes)
+            .map(async |(index, change)| (index, session.send_change(change).await))
+            .buffered(CONCURRENT_DECISION_COUNT_MAX)
+            .collect::<Vec<_>>()
+    });
+    let reports = BTreeMap::from_iter(join_all(submissions).await.into_iter().flatten());
+    reports.into_values().collect()
+}
+
+fn get_cluster_id(change: &FleetChange) -> Option<ClusterId> {
+    let (_, signed) = change.iter_decisions().next()?;
+    Some(signed.decision.cluster_id)
 }
 
 /// Fails if a removal cannot be resent. Like a rejected change, it is deleted once it is shown.
-fn check_unsaved_removals(session: &OperatorSession) -> anyhow::Result<()> {
+fn check_unsaved_removals(session: &FleetSession) -> anyhow::Result<()> {
     let request_hashes = print_unsaved_removals(session)?;
     for request_hash in &request_hashes {
-        session.client.delete_unsaved_removal(*request_hash);
+        session.fleet.get_cells()[0].delete_unsaved_removal(*request_hash);
     }
     let message = format!(
         "{} cannot be resent",
@@ -132,13 +221,25 @@ fn check_unsaved_removals(session: &OperatorSession) -> anyhow::Result<()> {
 
 pub fn discard_pending_decisions(
     digests: &[DecisionDigest],
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
-    let (mut changes, mut result) = select_changes(digests, session);
+    let SavedDecisions {
+        mut changes,
+        removals,
+        load_result: mut result,
+    } = SavedDecisions::load(digests, session);
+    let changes =
+        (changes.iter_mut()).map(|change| (change.discard_change(), change.compute_digests()));
+    let removals = (removals.iter()).map(|removal| {
+        (
+            session.fleet.discard_operator_removal(removal),
+            removal.compute_digests(),
+        )
+    });
     let mut discarded = Vec::new();
-    for change in &mut changes {
-        match session.client.discard_change(change) {
-            Ok(()) => discarded.extend(change.compute_digests()),
+    for (deletion, digests) in changes.chain(removals) {
+        match deletion {
+            Ok(()) => discarded.extend(digests),
             Err(error) => {
                 print_note(format_args!("warning: {error}"));
                 result = Err(anyhow::anyhow!(
@@ -153,36 +254,61 @@ pub fn discard_pending_decisions(
     result
 }
 
-/// Loads the changes that contain one of `digests`, or all if there is none.
-fn select_changes(
-    digests: &[DecisionDigest],
-    session: &OperatorSession,
-) -> (Vec<SignedChange>, anyhow::Result<()>) {
-    let (mut changes, mut load_result) = load_changes(session);
-    let is_selected = |digest| digests.is_empty() || digests.contains(&digest);
-    changes.retain(|change| change.compute_digests().into_iter().any(is_selected));
-    let found = Vec::from_iter(changes.iter().flat_map(SignedChange::compute_digests));
-    if let Some(digest) = digests.iter().find(|digest| !found.contains(digest)) {
-        load_result = Err(anyhow::anyhow!(
-            "decision {digest} is not pending; see `qlease decision status {digest}`"
-        ));
-    }
-    (changes, load_result)
-}
-
-/// An unreadable file must not hold back the other decisions, so its error is returned beside them.
-fn load_changes(session: &OperatorSession) -> (Vec<SignedChange>, anyhow::Result<()>) {
-    let (mut changes, mut load_result) = (Vec::new(), Ok(()));
-    for result in session.client.load_pending_changes() {
-        match result {
-            Ok(change) => changes.push(change),
-            Err(error) => {
-                print_note(format_args!("warning: {error}"));
-                load_result = Err(anyhow::anyhow!(
-                    "a pending decision cannot be read or sent with this key"
-                ));
+impl SavedDecisions {
+    /// Loads those that contain one of `digests`, or all if there is none.
+    fn load(digests: &[DecisionDigest], session: &FleetSession) -> Self {
+        let (fleet, mut load_result) = (&session.fleet, Ok(()));
+        let mut changes = keep_readable(fleet.load_pending_changes(), &mut load_result);
+        let mut removals = keep_readable(fleet.load_operator_removals(), &mut load_result);
+        let mut found = Vec::new();
+        let mut is_selected = |cluster_id: Option<ClusterId>, own_digests: Vec<DecisionDigest>| {
+            if !digests.is_empty() && !own_digests.iter().any(|digest| digests.contains(digest)) {
+                return false;
             }
+            let name = cluster_id.and_then(|id| fleet.find_cluster(id)?.get_cell_name());
+            if let Some(name) = name
+                && digests.is_empty()
+                && !(fleet.get_cells().iter()).any(|cell| cell.get_cell_name() == Some(name))
+            {
+                print_note(format_args!(
+                    "warning: decision {} is pending for cell {name}, which is not selected",
+                    own_digests[0]
+                ));
+                return false;
+            }
+            found.extend(own_digests);
+            true
+        };
+        changes.retain(|change| is_selected(get_cluster_id(change), change.compute_digests()));
+        removals.retain(|removal| {
+            is_selected(Some(removal.get_cluster_id()), removal.compute_digests())
+        });
+        if let Some(digest) = digests.iter().find(|digest| !found.contains(digest)) {
+            load_result = Err(anyhow::anyhow!(
+                "decision {digest} is not pending; see `qlease decision status {digest}`"
+            ));
+        }
+        Self {
+            changes,
+            removals,
+            load_result,
         }
     }
-    (changes, load_result)
+}
+
+fn keep_readable<T>(
+    results: Vec<Result<T, impl Display>>,
+    load_result: &mut anyhow::Result<()>,
+) -> Vec<T> {
+    let mut report_error = |error| {
+        print_note(format_args!("warning: {error}"));
+        *load_result = Err(anyhow::anyhow!(
+            "a pending decision cannot be read or sent with this key"
+        ));
+    };
+    Vec::from_iter(
+        results
+            .into_iter()
+            .filter_map(|result| result.map_err(&mut report_error).ok()),
+    )
 }

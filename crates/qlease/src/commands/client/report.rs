@@ -1,7 +1,8 @@
 //! Converts the results of a submission to text and to an exit code.
 
 use qlease_client::{
-    ChangeReport, ChangeState, CorrectedId, EntryResult, StillRevokedRobot, UnappliedId,
+    ChangeReport, ChangeState, CorrectedId, EntryResult, MissingCell, StillRevokedRobot,
+    UnappliedId, add_cell_prefix,
 };
 use qlease_core::RobotId;
 
@@ -26,6 +27,19 @@ pub fn format_report(report: &ChangeReport) -> String {
         text += &format!(
             " Not applied to {}.",
             format_count(report.not_applied.len(), "ID")
+        );
+    }
+    if !report.missing_cells.is_empty() {
+        let names = Vec::from_iter(
+            report
+                .missing_cells
+                .iter()
+                .map(|missing| missing.cell.as_str()),
+        );
+        text += &format!(
+            " Not acknowledged by {}: {}.",
+            format_count(names.len(), "cell"),
+            names.join(", ")
         );
     }
     if let Some(effective_at) = &report.effective_at {
@@ -69,6 +83,22 @@ pub fn print_still_revoked(robots: &[StillRevokedRobot]) {
     }
 }
 
+/// Names every cell that a change misses, however many there are.
+pub fn print_missing_cells(cells: &[MissingCell]) {
+    for MissingCell {
+        cell,
+        error,
+        is_saved,
+        ..
+    } in cells
+    {
+        let state = if *is_saved { "saved" } else { "not saved" };
+        print_note(escape_text(&format!(
+            "warning: cell {cell} is missing, and the change is {state} for it: {error}"
+        )));
+    }
+}
+
 /// Prints the warnings and errors of `report`, and fails unless the change applies to every ID.
 pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
     print_selection_notes(&report.corrected_ids, &report.not_applied);
@@ -78,16 +108,24 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
             "note: the change reverses an entry that may be newer: {entry}"
         )));
     }
-    let errors: Vec<_> = report
-        .decisions
-        .iter()
-        .filter_map(|decision| decision.error.as_ref())
+    print_missing_cells(&report.missing_cells);
+    let is_missing =
+        |cell| (report.missing_cells.iter()).any(|missing| Some(&missing.cell) == cell);
+    let errors: Vec<_> = (report.decisions.iter())
+        .filter(|decision| !is_missing(decision.cell.as_ref()))
+        .filter_map(|decision| {
+            Some(add_cell_prefix(
+                decision.cell.as_ref(),
+                decision.error.as_ref()?,
+            ))
+        })
         .collect();
     print_notes("note", &errors);
     for entry in &report.entries {
         if let EntryResult::Rejected { error } = &entry.result
             && report.state != ChangeState::Refused
         {
+            let error = add_cell_prefix(entry.cell.as_ref(), error);
             print_note(escape_text(&format!(
                 "rejected: {} {}: {error}",
                 entry.action, entry.id

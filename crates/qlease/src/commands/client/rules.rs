@@ -3,7 +3,8 @@
 use qlease_registry::{ConfigurationChange, RulesVersion};
 use serde_json::json;
 
-use super::decision::{ProposalArguments, propose_change};
+use super::fleet_session::{FleetSession, Section};
+use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
 use crate::terminal::format_table;
 
@@ -18,14 +19,14 @@ pub enum RulesCommand {
     Activate(ProposalArguments),
 }
 
-pub async fn run_command(command: RulesCommand, session: &OperatorSession) -> anyhow::Result<()> {
-    let client = &session.client;
-    let (active, supported) =
-        tokio::join!(client.get_rules_version(), client.list_supported_rules());
-    let (active, latest) = (active?, RulesVersion::LATEST);
+pub async fn run_command(command: RulesCommand, session: &FleetSession) -> anyhow::Result<()> {
+    let latest = RulesVersion::LATEST;
     if let RulesCommand::Activate(proposal) = command
-        && active < latest
+        && let session = &session.get_only_cell()?
+        && session.client.get_rules_version().await? < latest
     {
+        let client = &session.client;
+        let supported = client.list_supported_rules().await;
         let supporter_count = supported
             .iter()
             .filter(|version| **version >= Some(latest))
@@ -44,22 +45,36 @@ pub async fn run_command(command: RulesCommand, session: &OperatorSession) -> an
         )
         .await;
     }
+    session.print_result(session.create_sections(read_rules).await)
+}
+
+async fn read_rules(session: &OperatorSession) -> anyhow::Result<Section> {
+    let client = &session.client;
+    let (active, supported) =
+        tokio::join!(client.get_rules_version(), client.list_supported_rules());
+    let (active, latest) = (active?, RulesVersion::LATEST);
     let replicas = supported.iter().enumerate();
     let values: Vec<_> = replicas
         .clone()
         .map(|(id, version)| json!({ "id": id, "supported_version": version }))
         .collect();
     let summary = json!({ "active_version": active, "latest_version": latest, "replicas": values });
-    session.output.print_result(&summary, || {
-        let rows = replicas.map(|(id, version)| [id.to_string(), version.map_or("unknown".into(), |version| version.to_string())]);
-        let table = format_table(["REPLICA", "SUPPORTED VERSION"], rows);
-        let next_step = if active < latest {
-            format!(
-                " Version {latest} activates once every replica supports it. Use `qlease rules activate` only if a faulty replica prevents that."
-            )
-        } else {
-            String::new()
-        };
-        format!("{table}\n\nRules version {active} is active.{next_step}")
-    })
+    let rows = replicas.map(|(id, version)| {
+        [
+            id.to_string(),
+            version.map_or("unknown".into(), |version| version.to_string()),
+        ]
+    });
+    let table = format_table(["REPLICA", "SUPPORTED VERSION"], rows);
+    let next_step = if active < latest {
+        format!(
+            " Version {latest} activates once every replica supports it. Use `qlease rules activate` only if a faulty replica prevents that."
+        )
+    } else {
+        String::new()
+    };
+    Ok(Section::new(
+        summary,
+        format!("{table}\n\nRules version {active} is active.{next_step}"),
+    ))
 }

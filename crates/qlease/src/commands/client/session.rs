@@ -1,19 +1,22 @@
 //! The connection and the submission steps that all client commands share.
 
-use std::path::PathBuf;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use qlease_client::{
-    ChangeReport, Client, ClientOptions, DEFAULT_TIMEOUT, EntryResult, Progress, SignedChange,
+    Client, ClientError, ClientOptions, DEFAULT_TIMEOUT, EntryResult, Fleet, InputError,
+    add_cell_prefix,
 };
-use qlease_config::OperatorConfig;
+use qlease_config::{CellName, ConfigError, ConfigFile, FleetConfig, OperatorConfig};
+use qlease_registry::SignedDecision;
 use qlease_registry::limits::REASON_SIZE_MAX;
-use qlease_registry::{RobotChange, SignedDecision};
 use serde_json::json;
 
-use super::report::{check_report, check_results, format_report};
+use super::fleet_session::{FleetSession, Section};
+use super::report::check_results;
 use crate::exit_code::CommandError;
-use crate::terminal::{Confirmation, OutputFormat, create_progress_bar, print_note};
+use crate::terminal::{Confirmation, OutputFormat, print_note, print_notes};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection and output")]
@@ -26,6 +29,15 @@ pub struct SessionArguments {
         global = true
     )]
     config_file: Option<PathBuf>,
+    /// Only these cells of the configuration, separated by commas [default: all]
+    #[arg(
+        long = "cell",
+        value_name = "NAME",
+        env = "QLEASE_CELL",
+        value_delimiter = ',',
+        global = true
+    )]
+    cells: Vec<CellName>,
     /// Format of the result on standard output
     #[arg(long, short, value_enum, default_value_t, global = true)]
     pub output: OutputFormat,
@@ -35,35 +47,63 @@ pub struct SessionArguments {
 }
 
 impl SessionArguments {
+    pub fn get_config_file(&self) -> Result<&Path, CommandError> {
+        let message = "no operator configuration; pass --config FILE or set QLEASE_CONFIG";
+        (self.config_file.as_deref()).ok_or(CommandError::Usage(message.into()))
+    }
+
+    /// Reads the configuration without the cells that `--cell` excludes.
+    pub fn load_selected_cells(&self) -> anyhow::Result<FleetConfig> {
+        let mut config = FleetConfig::load(self.get_config_file()?)?;
+        if let Some(name) = (self.cells.iter()).find(|name| !config.cells.contains_key(name)) {
+            return Err(ClientError::from(InputError::UnknownCell(name.clone())).into());
+        }
+        (config.cells).retain(|name, _| self.cells.is_empty() || self.cells.contains(name));
+        Ok(config)
+    }
+
+    /// Reads the settings of the one selected cell.
     pub fn load_config(&self) -> anyhow::Result<OperatorConfig> {
-        let Some(path) = &self.config_file else {
-            let message = "no operator configuration; pass --config FILE or set QLEASE_CONFIG";
-            return Err(CommandError::Usage(message.into()).into());
-        };
-        Ok(OperatorConfig::load(path)?)
+        let config = self.load_selected_cells()?;
+        let (names, mut cells): (Vec<_>, Vec<_>) = config.list_cells().unzip();
+        if names.len() > 1 {
+            let error = InputError::SeveralCells(names.into_iter().cloned().collect());
+            return Err(ClientError::from(error).into());
+        }
+        Ok(cells.remove(0))
     }
 
     pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.timeout_s)
     }
 
+    /// Connects to the one selected cell.
     pub fn connect(&self) -> anyhow::Result<OperatorSession> {
-        self.connect_with_options(ClientOptions::from_config(&self.load_config()?)?)
+        self.connect_fleet()?.get_only_cell()
     }
 
-    /// Does [`Self::connect`] despite the local faults that must not block a removal of trust.
-    pub fn connect_for_removals(&self) -> anyhow::Result<OperatorSession> {
-        self.connect_with_options(ClientOptions::from_config_for_removals(
-            &self.load_config()?,
-        )?)
+    pub fn connect_fleet(&self) -> anyhow::Result<FleetSession> {
+        self.connect_with_options(ClientOptions::from_config)
     }
 
-    fn connect_with_options(&self, mut options: ClientOptions) -> anyhow::Result<OperatorSession> {
-        options.timeout = self.get_timeout();
-        Ok(OperatorSession {
-            client: Client::connect(options)?,
-            output: self.output,
-        })
+    /// Does [`Self::connect_fleet`] despite the local faults that must not block a removal of trust.
+    pub fn connect_for_removals(&self) -> anyhow::Result<FleetSession> {
+        self.connect_with_options(ClientOptions::from_config_for_removals)
+    }
+
+    fn connect_with_options(
+        &self,
+        create_options: fn(&OperatorConfig) -> Result<ClientOptions, ConfigError>,
+    ) -> anyhow::Result<FleetSession> {
+        let config = FleetConfig::load(self.get_config_file()?)?;
+        let fleet = Fleet::connect(&config, &self.cells, |cell| {
+            Ok(ClientOptions {
+                timeout: self.get_timeout(),
+                ..create_options(cell)?
+            })
+        })?;
+        let output = self.output;
+        Ok(FleetSession { fleet, output })
     }
 }
 
@@ -83,6 +123,7 @@ impl DecisionArguments {
     }
 }
 
+/// The connection to one cell.
 pub struct OperatorSession {
     pub client: Client,
     pub output: OutputFormat,
@@ -91,67 +132,56 @@ pub struct OperatorSession {
 impl OperatorSession {
     /// Submits `signed` and prints its result. Fails unless every entry is acknowledged (R3).
     pub async fn submit_decision(&self, signed: &SignedDecision) -> anyhow::Result<()> {
-        print_digest(signed);
+        self.print_outcome(self.send_decision(signed).await?)
+    }
+
+    /// Does [`Self::submit_decision`] without printing the result.
+    pub async fn send_decision(&self, signed: &SignedDecision) -> anyhow::Result<Section> {
+        print_digest(&self.client, signed);
         let record = self.client.submit_decision(signed).await?.record;
         let results: Vec<_> = record.outcomes.iter().map(EntryResult::from).collect();
-        let summary = json!({ "digest": record.digest, "sequence": record.sequence, "epoch": record.epoch, "results": results });
-        let outcome = check_results(&results);
-        self.output.print_outcome(&summary, || {
-            let verb = if outcome.is_ok() {
-                "Acknowledged"
-            } else {
-                "Rejected"
-            };
-            format!(
+        let result = check_results(&results);
+        let verb = if result.is_ok() {
+            "Acknowledged"
+        } else {
+            "Rejected"
+        };
+        Ok(Section {
+            value: json!({ "digest": record.digest, "sequence": record.sequence, "epoch": record.epoch, "results": results }),
+            text: format!(
                 "{verb} at log sequence {} in epoch {}.",
                 record.sequence, record.epoch
-            )
-        });
-        Ok(outcome?)
+            ),
+            result: result.map_err(Into::into),
+        })
     }
 
-    /// Signs and submits `changes`.
-    pub async fn apply_changes(&self, changes: Vec<RobotChange>, reason: &str) -> ChangeReport {
-        let plan = self.client.plan_entries(changes).await;
-        self.send_change(&mut self.client.sign_change(plan, reason))
-            .await
+    /// Prints `section`, and returns its result.
+    pub fn print_outcome(&self, section: Section) -> anyhow::Result<()> {
+        let text = self.add_prefix(section.text);
+        (self.output).print_outcome(&self.client.label_value(section.value), || text);
+        section.result
     }
 
-    /// Submits `change`. Each digest is printed first, so that an interrupted command can be resolved.
-    pub async fn send_change(&self, change: &mut SignedChange) -> ChangeReport {
-        let count_entries =
-            |signed: &SignedDecision| signed.decision.command.get_robot_changes().len();
-        let decisions = change.decisions.iter();
-        for signed in
-            decisions.filter(|signed| self.client.describe_cluster_mismatch(signed).is_none())
-        {
-            print_digest(signed);
-        }
-        let progress_bar =
-            create_progress_bar(change.decisions.iter().map(count_entries).sum(), "changes");
-        let show_progress = |signed: &SignedDecision, progress| match progress {
-            Progress::Signed => progress_bar.suspend(|| print_digest(signed)),
-            Progress::Submitted => progress_bar.suspend(|| {
-                print_note(format_args!(
-                    "Submitted decision {}",
-                    signed.compute_digest()
-                ))
-            }),
-            Progress::Committed => progress_bar.inc(count_entries(signed) as u64),
-            Progress::Acknowledged => {}
-        };
-        self.client.submit_change(change, show_progress).await
+    /// Prints `warnings` on standard error, each with the name of the cell.
+    pub fn print_warnings(&self, warnings: &[impl Display]) {
+        let warnings = warnings.iter().map(|warning| self.add_prefix(warning));
+        print_notes("warning", &Vec::from_iter(warnings));
     }
 
-    /// Prints `report`. Fails unless the change is acknowledged for every ID (R3).
-    pub fn print_report(&self, report: &ChangeReport) -> anyhow::Result<()> {
-        self.output.print_outcome(report, || format_report(report));
-        Ok(check_report(report)?)
+    pub fn add_prefix(&self, message: impl Display) -> String {
+        add_cell_prefix(self.client.get_cell_name(), message)
     }
 }
 
-fn print_digest(signed: &SignedDecision) {
-    print_note(format_args!("Sending decision {}", signed.compute_digest()));
+pub fn print_digest(cell: &Client, signed: &SignedDecision) {
+    print_progress(cell, "Sending", signed);
+}
+
+pub fn print_progress(cell: &Client, verb: &str, signed: &SignedDecision) {
+    let suffix = cell.get_cell_name().map(|name| format!(" (cell {name})"));
+    let (digest, suffix) = (signed.compute_digest(), suffix.unwrap_or_default());
+    print_note(format_args!("{verb} decision {digest}{suffix}"));
 }
 
 fn parse_reason(text: &str) -> Result<String, String> {

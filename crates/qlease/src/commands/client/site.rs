@@ -1,16 +1,20 @@
 //! `qlease site` and `qlease zone`.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
+use qlease_client::Client;
 use qlease_config::HostAddress;
-use qlease_registry::{Command, SiteDefinition};
+use qlease_registry::{Command, SiteDefinition, SiteSummary};
 use serde_json::json;
 
 use super::deployment::{ApplyArguments, apply_deployment};
+use super::fleet_session::FleetSession;
 use super::report::check_results;
 use super::session::{DecisionArguments, OperatorSession};
 use super::site_settings;
 use crate::commands::doctor::gateway::check_gateway_address;
-use crate::exit_code::CommandError;
+use crate::exit_code::{CommandError, join_errors, name_cell};
 use crate::terminal::{format_table, print_note};
 
 #[derive(clap::Subcommand)]
@@ -84,14 +88,10 @@ pub enum ZoneCommand {
     },
 }
 
-pub async fn run_site_command(
-    command: SiteCommand,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+pub async fn run_site_command(command: SiteCommand, session: &FleetSession) -> anyhow::Result<()> {
     match command {
         SiteCommand::List => {
-            let sites = session.client.list_sites().await?;
-            let rows = sites.iter().map(|site| {
+            let format_site = |site: &SiteSummary| {
                 [
                     site.name.clone(),
                     site.zone_names.len().to_string(),
@@ -99,14 +99,18 @@ pub async fn run_site_command(
                     site.revoked_count.to_string(),
                     site.version.to_string(),
                 ]
-            });
-            session.output.print_result(&sites, || {
-                format_table(["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"], rows)
-            })
+            };
+            let header = ["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"];
+            session
+                .print_items(Client::list_sites, header, format_site)
+                .await
         }
         SiteCommand::Settings(command) => site_settings::run_command(command, session).await,
-        SiteCommand::Apply(arguments) => apply_deployment(&arguments, session).await,
+        SiteCommand::Apply(arguments) => {
+            apply_deployment(&arguments, &session.get_only_cell()?).await
+        }
         SiteCommand::Retire { name, decision } => {
+            let session = session.find_site_cell(&name).await?;
             let site_id = session
                 .client
                 .get_site_directory()
@@ -130,17 +134,30 @@ pub async fn run_site_command(
             skip_check,
             decision,
         } => {
-            let client = &session.client;
-            let site = name.as_deref().map(|name| (name, &gateways));
-            let plan = client.plan_gateway_publication(site).await?;
-            if !skip_check {
-                check_addresses(&plan.additions, session).await?;
-            }
-            check_results(
-                &client
-                    .submit_commands(plan.commands, decision.get_reason())
-                    .await?,
-            )?;
+            let (fleet, output) = match &name {
+                Some(name) => (
+                    session.fleet.find_site_cell(name).await?.into(),
+                    session.output,
+                ),
+                None => (session.fleet.clone(), session.output),
+            };
+            let session = &FleetSession { fleet, output };
+            let publications = session.fleet.get_cells().iter().map(async |client| {
+                let site = name.as_deref().map(|name| (name, &gateways));
+                let plan = client.plan_gateway_publication(site).await?;
+                if !skip_check {
+                    check_addresses(&plan.additions, &session.open_cell(client)).await?;
+                }
+                let results = client.submit_commands(plan.commands, decision.get_reason());
+                Ok(check_results(&results.await?)?)
+            });
+            let results = join_all(publications)
+                .await
+                .into_iter()
+                .zip(session.fleet.get_cells());
+            let errors = results
+                .filter_map(|(result, cell)| Some(name_cell(result.err()?, cell.get_cell_name())));
+            join_errors(errors.collect())?;
             print_note("Running robots learn these addresses within a minute.");
             print_gateways(session).await
         }
@@ -149,6 +166,12 @@ pub async fn run_site_command(
             zone_names,
             decision,
         } => {
+            let (fleet, session) = (&session.fleet, session.get_only_cell()?);
+            if let Some(cell) = fleet.find_other_cell_of_site(&name).await {
+                return Err(
+                    CommandError::Rejected(format!("site {name:?} exists in cell {cell}")).into(),
+                );
+            }
             let command = Command::CreateSite(SiteDefinition { name, zone_names });
             session
                 .submit_decision(&session.client.sign_decision(command, decision.get_reason()))
@@ -175,20 +198,28 @@ async fn check_addresses(
     )))
 }
 
-async fn print_gateways(session: &OperatorSession) -> anyhow::Result<()> {
-    let sites = session.client.get_gateway_directory().await?.sites;
-    let rows = sites
-        .iter()
-        .map(|(site, addresses)| [site.clone(), addresses.join(" ")]);
-    session
-        .output
-        .print_result(&sites, || format_table(["SITE", "GATEWAYS"], rows))
+async fn print_gateways(session: &FleetSession) -> anyhow::Result<()> {
+    let (directories, result) =
+        (session.fleet.ask_cells(Client::get_gateway_directory).await).into_partial()?;
+    let (mut sites, mut rows) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (cell, directory) in directories {
+        for (site, addresses) in directory.sites {
+            rows.push((
+                cell.get_cell_name().cloned(),
+                [site.clone(), addresses.join(" ")],
+            ));
+            sites.entry(site).or_default().extend(addresses);
+        }
+    }
+    (session.output).print_result(&sites, || {
+        session.format_table(["SITE", "GATEWAYS"], 0, rows)
+    })?;
+    Ok(result?)
 }
 
-pub async fn run_zone_command(
-    command: ZoneCommand,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+pub async fn run_zone_command(command: ZoneCommand, session: &FleetSession) -> anyhow::Result<()> {
+    let (ZoneCommand::List { site } | ZoneCommand::Create { site, .. }) = &command;
+    let session = session.find_site_cell(site).await?;
     let sites = session.client.get_site_directory().await?;
     match command {
         ZoneCommand::List { site } => {

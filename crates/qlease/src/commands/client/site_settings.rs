@@ -11,7 +11,8 @@ use qlease_core::site_map::{Floor, SiteMap};
 use qlease_registry::{ConfigurationChange, SiteSettings, SiteSettingsChange, SiteSummary};
 use serde_json::json;
 
-use super::decision::{ProposalArguments, propose_change};
+use super::fleet_session::FleetSession;
+use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
 use crate::exit_code::CommandError;
 use crate::terminal::format_table;
@@ -74,13 +75,11 @@ pub struct MapArguments {
 #[derive(Clone, Copy)]
 struct PolicyValue(Option<u16>);
 
-pub async fn run_command(
-    command: SettingsCommand,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+pub async fn run_command(command: SettingsCommand, session: &FleetSession) -> anyhow::Result<()> {
     let (SettingsCommand::Show { name }
     | SettingsCommand::SetPolicy { name, .. }
     | SettingsCommand::SetMap { name, .. }) = &command;
+    let session = &session.find_site_cell(name).await?;
     // The settings are read after the version, so a concurrent change makes this one fail.
     let configuration = session.client.get_configuration().await?;
     let sites = session.client.get_site_directory().await?;
@@ -220,5 +219,7 @@ fn print_settings(
     }
     session
         .output
-        .print_result(&result, || format_table(["SETTING", "VALUE"], rows))
+        .print_result(&session.client.label_value(result), || {
+            format_table(["SETTING", "VALUE"], rows)
+        })
 }

@@ -2,13 +2,14 @@
 
 use qlease_client::{ClusterHealth, DiskForecast};
 
+use super::fleet_session::{FleetSession, Section};
 use super::session::OperatorSession;
 use crate::commands::doctor::health::{
     KEY_REFUSED_MESSAGE, check_availability, format_margin, list_disk_forecasts,
     list_feed_warnings, list_replica_problems,
 };
 use crate::exit_code::CommandError;
-use crate::terminal::{format_optional, format_table, print_note, print_notes};
+use crate::terminal::{format_optional, format_table};
 
 #[derive(serde::Serialize)]
 struct ClusterStatus<'a> {
@@ -18,29 +19,31 @@ struct ClusterStatus<'a> {
     disks: Vec<DiskForecast>,
 }
 
-pub async fn show_status(session: &OperatorSession) -> anyhow::Result<()> {
+pub async fn show_status(session: &FleetSession) -> anyhow::Result<()> {
+    session.print_outcome(session.create_sections(read_status).await)
+}
+
+async fn read_status(session: &OperatorSession) -> anyhow::Result<Section> {
     let health = session.client.probe_all_replicas().await;
     if health.is_key_refused() {
         return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());
     }
     let feed_warnings = list_feed_warnings(&session.client, &health).await;
-    print_notes("warning", &feed_warnings);
+    session.print_warnings(&feed_warnings);
     let disks = list_disk_forecasts(&session.client, &health).await;
     for disk in disks.iter().filter(|disk| disk.is_low) {
-        print_note(format_args!(
-            "warning: enlarge the disk of replica {}: {disk}",
-            disk.replica_id
-        ));
+        let replica_id = disk.replica_id;
+        session.print_warnings(&[format!("enlarge the disk of replica {replica_id}: {disk}")]);
     }
     let status = ClusterStatus {
         health: &health,
         feed_warnings,
         disks,
     };
-    session
-        .output
-        .print_outcome(&status, || format_health(&health, &status.disks));
-    Ok(check_availability(&health).map_err(CommandError::NoQuorum)?)
+    Ok(Section {
+        result: check_availability(&health).map_err(|cause| CommandError::NoQuorum(cause).into()),
+        ..Section::new(&status, format_health(&health, &status.disks))
+    })
 }
 
 fn format_health(health: &ClusterHealth, disks: &[DiskForecast]) -> String {

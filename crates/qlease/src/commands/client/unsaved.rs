@@ -1,9 +1,10 @@
 //! Remembers the removals that ended with exit code 4 or 5 but left no decision to resend, so that
 //! `qlease decision resend` does not report success for them.
 
+use qlease_client::Client;
 use qlease_core::Digest;
 
-use super::session::OperatorSession;
+use super::fleet_session::FleetSession;
 use crate::exit_code::{CommandError, is_unacknowledged};
 use crate::terminal::{escape_text, print_note};
 
@@ -13,16 +14,14 @@ const COMMAND_CHARACTER_COUNT_MAX: usize = 1000;
 pub fn record_unsaved_removal(
     error: anyhow::Error,
     request: &str,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Error {
     if !is_unacknowledged(&error) {
         return error;
     }
     print_note("note: the change is not saved, so repeat this command instead of resending");
     let request_hash = compute_request_hash(request, session);
-    match session
-        .client
-        .record_unsaved_removal(request_hash, &format_command_line())
+    match session.fleet.get_cells()[0].record_unsaved_removal(request_hash, &format_command_line())
     {
         Ok(()) => error,
         Err(storage_error) => CommandError::NotSaved(format!("{error:#}; {storage_error}")).into(),
@@ -30,14 +29,14 @@ pub fn record_unsaved_removal(
 }
 
 /// Deletes the record of an earlier command with the same `request`.
-pub fn delete_unsaved_removal(request: &str, session: &OperatorSession) {
+pub fn delete_unsaved_removal(request: &str, session: &FleetSession) {
     let request_hash = compute_request_hash(request, session);
-    session.client.delete_unsaved_removal(request_hash);
+    session.fleet.get_cells()[0].delete_unsaved_removal(request_hash);
 }
 
 /// Prints each recorded command, and returns its request hash.
-pub fn print_unsaved_removals(session: &OperatorSession) -> anyhow::Result<Vec<Digest>> {
-    let removals = session.client.list_unsaved_removals()?;
+pub fn print_unsaved_removals(session: &FleetSession) -> anyhow::Result<Vec<Digest>> {
+    let removals = session.fleet.get_cells()[0].list_unsaved_removals()?;
     for command_line in removals.values() {
         print_note(escape_text(&format!(
             "warning: `{command_line}` was neither acknowledged nor saved; repeat it if you have not"
@@ -46,9 +45,12 @@ pub fn print_unsaved_removals(session: &OperatorSession) -> anyhow::Result<Vec<D
     Ok(removals.into_keys().collect())
 }
 
-fn compute_request_hash(request: &str, session: &OperatorSession) -> Digest {
-    let cluster_id = session.client.get_trust_bundle().cluster;
-    Digest::compute("qlease/unsaved-removal", &(cluster_id, request))
+fn compute_request_hash(request: &str, session: &FleetSession) -> Digest {
+    let cluster_ids = Vec::from_iter(session.fleet.get_cells().iter().map(Client::get_cluster_id));
+    match cluster_ids[..] {
+        [cluster_id] => Digest::compute("qlease/unsaved-removal", &(cluster_id, request)),
+        _ => Digest::compute("qlease/unsaved-fleet-removal", &(cluster_ids, request)),
+    }
 }
 
 fn format_command_line() -> String {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use qlease_client::{Client, ClientOptions, ClusterHealth};
+use qlease_client::{Client, ClusterHealth};
 use qlease_config::OperatorConfig;
 
 use super::health::{
@@ -16,11 +16,11 @@ use super::sites::{check_published_gateways, check_sites};
 use super::{Diagnosis, Severity, create_outcome};
 
 pub(super) async fn check_cluster(
+    client: &Client,
     config: &OperatorConfig,
     timeout: Duration,
     diagnosis: &mut Diagnosis,
-) -> anyhow::Result<()> {
-    let client = Client::connect(ClientOptions::from_config(config)?)?.with_timeout(timeout);
+) {
     let health = client.probe_all_replicas().await;
     if health.is_key_refused() {
         diagnosis.add_check(
@@ -29,10 +29,10 @@ pub(super) async fn check_cluster(
             Severity::Failure,
             "Ask an administrator to run `qlease operator add`.",
         );
-        return Ok(());
+        return;
     }
     check_replicas(&health, diagnosis);
-    for disk in list_disk_forecasts(&client, &health).await {
+    for disk in list_disk_forecasts(client, &health).await {
         check_disk(&disk, diagnosis);
     }
     check_clocks(
@@ -41,14 +41,14 @@ pub(super) async fn check_cluster(
         diagnosis,
     );
     if health.has_quorum {
-        let outcome = describe_operator(&client).await;
+        let outcome = describe_operator(client).await;
         diagnosis.add_check(
             "operator key",
             outcome.map_err(|error| error.to_string()),
             Severity::Failure,
             "Run `qlease status` and `qlease operator list`.",
         );
-        let warnings = list_operator_warnings(&client).await;
+        let warnings = list_operator_warnings(client).await;
         for warning in warnings.unwrap_or_else(|error| vec![error.to_string()]) {
             diagnosis.add_check(
                 "operators",
@@ -58,7 +58,7 @@ pub(super) async fn check_cluster(
             );
         }
     }
-    for warning in list_feed_warnings(&client, &health).await {
+    for warning in list_feed_warnings(client, &health).await {
         diagnosis.add_check(
             "gateway keys",
             Err(warning),
@@ -66,11 +66,10 @@ pub(super) async fn check_cluster(
             "Run `qlease gateway-key list`.",
         );
     }
-    check_sites(&client, config, health.has_quorum, timeout, diagnosis).await;
+    check_sites(client, config, health.has_quorum, timeout, diagnosis).await;
     if health.has_quorum {
-        check_published_gateways(&client, config, diagnosis).await;
+        check_published_gateways(client, config, diagnosis).await;
     }
-    Ok(())
 }
 
 fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {

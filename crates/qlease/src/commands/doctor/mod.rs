@@ -1,6 +1,7 @@
 //! `qlease doctor`: checks the host and the connections that a configuration file describes.
 
 mod agent;
+mod cells;
 mod cluster;
 pub mod gateway;
 pub mod health;
@@ -12,6 +13,7 @@ mod sites;
 use std::time::Duration;
 
 use qlease_client::DEFAULT_TIMEOUT;
+use qlease_config::CellName;
 use qlease_terminal::diagnosis::{Diagnosis, Outcome, Severity, report_diagnosis};
 
 use super::config::{ConfigArguments, ValidConfig};
@@ -20,6 +22,14 @@ use super::config::{ConfigArguments, ValidConfig};
 pub struct DoctorArguments {
     #[command(flatten)]
     config: ConfigArguments,
+    /// Only these cells of an operator's configuration, separated by commas [default: all]
+    #[arg(
+        long = "cell",
+        value_name = "NAME",
+        env = "QLEASE_CELL",
+        value_delimiter = ','
+    )]
+    cells: Vec<CellName>,
     /// Seconds to wait for the answer to each check
     #[arg(long = "timeout", env = "QLEASE_TIMEOUT", value_name = "SECONDS", default_value_t = DEFAULT_TIMEOUT.as_secs(), value_parser = clap::value_parser!(u64).range(1..=86_400))]
     timeout_s: u64,
@@ -61,7 +71,7 @@ async fn run_checks(arguments: &DoctorArguments) -> anyhow::Result<Diagnosis> {
     }
     match config {
         ValidConfig::Operator(config) => {
-            cluster::check_cluster(&config, timeout, &mut diagnosis).await
+            cells::check_cells(&config, &arguments.cells, timeout, &mut diagnosis).await
         }
         ValidConfig::Replica(config, bundle) => {
             replica::check_replica(&config, bundle, timeout, &mut diagnosis).await

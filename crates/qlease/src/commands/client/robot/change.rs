@@ -1,19 +1,22 @@
 //! The robot commands that apply one operation to selected robots.
 
-use qlease_client::{ChangePlan, PlanOptions, RobotOperation};
+use qlease_client::{ChangePlan, FleetPlan, MissingCell, PlanOptions, RobotOperation};
 use qlease_core::{Digest, RobotId};
 use qlease_registry::Labels;
 
 use super::choice::plan_with_choice;
-use super::inspect::{ROBOT_HEADER, format_robot};
+use super::inspect::format_robots;
 use super::selector::{SelectorArguments, merge_labels, parse_label};
+use crate::commands::client::fleet_session::FleetSession;
 use crate::commands::client::report::{
-    describe_unchanged_robots, print_selection_notes, print_still_revoked,
+    describe_unchanged_robots, print_missing_cells, print_selection_notes, print_still_revoked,
 };
-use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::session::DecisionArguments;
 use crate::commands::client::unsaved::{delete_unsaved_removal, record_unsaved_removal};
-use crate::exit_code::CommandError;
-use crate::terminal::{format_count, format_preview, print_note, print_notes};
+use crate::exit_code::{CommandError, is_unacknowledged};
+use crate::terminal::{
+    LISTED_ITEM_COUNT_MAX, format_count, format_preview, format_remainder, print_note, print_notes,
+};
 
 #[derive(clap::Subcommand)]
 pub enum ChangeCommand {
@@ -126,10 +129,7 @@ pub struct TargetArguments {
     selector: SelectorArguments,
 }
 
-pub async fn change_robots(
-    command: ChangeCommand,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+pub async fn change_robots(command: ChangeCommand, session: &FleetSession) -> anyhow::Result<()> {
     let mut options = PlanOptions::default();
     let (operation, targets) = command.into_parts(&mut options)?;
     let is_revocation = matches!(
@@ -144,66 +144,86 @@ pub async fn change_robots(
         .into());
     }
     let (decision, selector) = (targets.decision, targets.selector.into_selector()?);
-    let client = &session.client;
+    let fleet = &session.fleet;
     let can_ask = !decision.confirmation.is_confirmed;
     if targets.dry_run {
         let plan = plan_with_choice(&selector, can_ask, async |selector| {
-            (client.plan_verified_change(selector, &operation, options)).await
+            (fleet.plan_verified_change(selector, &operation, options)).await
         });
         return print_plan(&plan.await??, session);
     }
     let request = serde_json::to_string(&(&operation, &selector))?;
     let plan = plan_with_choice(&selector, can_ask, async |selector| {
-        client.plan_change(selector, &operation, options).await
+        fleet.plan_change(selector, &operation, options).await
     });
     let plan = match plan.await? {
-        Err(error) if is_revocation || operation == RobotOperation::Retire => {
+        Err(error) if operation.only_removes_trust() => {
             return Err(record_unsaved_removal(error.into(), &request, session));
         }
         result => result?,
     };
-    print_plan_notes(&plan);
-    if let RobotOperation::Move { site, .. } = &operation
-        && !client
-            .get_gateway_directory()
-            .await?
-            .sites
-            .contains_key(site)
-    {
-        print_note("warning: robots find the new site only after `qlease site set-gateways`");
+    let preview = &plan.preview;
+    print_plan_notes(preview);
+    if let RobotOperation::Move { site, .. } = &operation {
+        for cell in plan.iter_changed_cells() {
+            if !(cell.get_gateway_directory().await?.sites).contains_key(site) {
+                print_note(
+                    "warning: robots find the new site only after `qlease site set-gateways`",
+                );
+            }
+        }
     }
-    if !plan.is_verified {
+    if !plan.unverified_ids.is_empty() {
         print_note(
             "warning: no quorum confirms the IDs; they are checked after the acknowledgement",
         );
     }
-    if !plan.changes.is_empty() {
+    if plan.iter_changes().next().is_some() {
         decision.confirmation.require_confirmation(|| {
-            print_selection_notes(&plan.corrected_ids, &plan.not_applied);
-            print_still_revoked(&plan.still_revoked);
-            format_plan(&plan, get_verb(&operation)) + "?"
+            print_selection_notes(&preview.corrected_ids, &preview.not_applied);
+            print_still_revoked(&preview.still_revoked);
+            print_missing_cells(&plan.missing_cells);
+            format_plan(&plan, get_verb(&operation), session) + "?"
         })?;
     }
-    let mut change = session.client.sign_change(plan, decision.get_reason());
-    delete_unsaved_removal(&request, session);
-    session.print_report(&session.send_change(&mut change).await)
+    let is_unsaved = |cell: &MissingCell| !cell.is_saved && !cell.is_refused;
+    let mut record_error = None;
+    if plan.missing_cells.iter().any(is_unsaved) {
+        // An interrupted command must leave the record too.
+        let error = CommandError::NoQuorum("the change is not saved for every cell".into());
+        record_error = Some(record_unsaved_removal(error.into(), &request, session));
+    }
+    let mut change = fleet.sign_change(plan, decision.get_reason());
+    if record_error.is_none() {
+        delete_unsaved_removal(&request, session);
+    }
+    let result = session.print_report(&session.send_change(&mut change).await);
+    record_error
+        .filter(|error| !is_unacknowledged(error))
+        .map_or(result, Err)
 }
 
 /// Fails as the change would, as far as the plan shows.
-fn print_plan(plan: &ChangePlan, session: &OperatorSession) -> anyhow::Result<()> {
-    print_plan_notes(plan);
-    session.output.print_result(&plan.robots, || {
-        format_plan(plan, "Selected") + ". Nothing was submitted."
+fn print_plan(plan: &FleetPlan, session: &FleetSession) -> anyhow::Result<()> {
+    let preview = &plan.preview;
+    print_plan_notes(preview);
+    session.output.print_result(&preview.robots, || {
+        format_plan(plan, "Selected", session) + ". Nothing was submitted."
     })?;
-    print_selection_notes(&plan.corrected_ids, &plan.not_applied);
-    print_still_revoked(&plan.still_revoked);
-    if !plan.not_applied.is_empty() {
-        let id_count = format_count(plan.not_applied.len(), "ID");
-        return Err(
-            CommandError::Rejected(format!("the change would not apply to {id_count}")).into(),
-        );
+    print_selection_notes(&preview.corrected_ids, &preview.not_applied);
+    print_still_revoked(&preview.still_revoked);
+    let missing_cells =
+        (plan.missing_cells.iter()).map(|cell| format!("cell {}: {}", cell.cell, cell.error));
+    let message = Vec::from_iter(missing_cells).join("\n");
+    match plan.missing_cells.iter().all(|cell| cell.is_refused) {
+        false => Err(CommandError::NoQuorum(message).into()),
+        true if !message.is_empty() => Err(CommandError::Rejected(message).into()),
+        true if preview.not_applied.is_empty() => Ok(()),
+        true => {
+            let id_count = format_count(preview.not_applied.len(), "ID");
+            Err(CommandError::Rejected(format!("the change would not apply to {id_count}")).into())
+        }
     }
-    Ok(())
 }
 
 fn print_plan_notes(plan: &ChangePlan) {
@@ -211,22 +231,21 @@ fn print_plan_notes(plan: &ChangePlan) {
     print_notes("revocation to lift", &plan.revocations);
 }
 
-fn format_plan(plan: &ChangePlan, verb: &str) -> String {
-    let (preview, robot_count) = if plan.is_verified {
-        (
-            format_preview(ROBOT_HEADER, plan.robots.iter().map(format_robot)),
-            plan.robots.len(),
-        )
-    } else {
-        let rows = plan
-            .changes
-            .iter()
-            .map(|change| [change.robot_id.to_string()]);
-        (format_preview(["ID"], rows), plan.changes.len())
-    };
-    let unchanged = describe_unchanged_robots(&plan.unchanged_ids, robot_count);
+fn format_plan(plan: &FleetPlan, verb: &str, session: &FleetSession) -> String {
+    let (robots, mut tables) = (&plan.preview.robots, Vec::new());
+    if plan.preview.is_verified {
+        let first_robots = &robots[..robots.len().min(LISTED_ITEM_COUNT_MAX)];
+        tables.push(format_robots(first_robots, session) + &format_remainder(robots.len()));
+    }
+    if !plan.unverified_ids.is_empty() {
+        let rows = plan.unverified_ids.iter().map(|id| [id.to_string()]);
+        tables.push(format_preview(["ID"], rows));
+    }
+    let robot_count = robots.len() + plan.unverified_ids.len();
+    let unchanged = describe_unchanged_robots(&plan.preview.unchanged_ids, robot_count);
     format!(
-        "{preview}{unchanged}\n{verb} {}",
+        "{}{unchanged}\n{verb} {}",
+        tables.join("\n"),
         format_count(robot_count, "robot")
     )
 }

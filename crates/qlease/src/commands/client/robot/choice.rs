@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::io::{self, IsTerminal};
 
-use qlease_client::{AmbiguousList, ChangePlan, ClientError, InputError, ListRow, Selector};
+use qlease_client::{AmbiguousList, ClientError, FleetPlan, InputError, ListRow, Selector};
 use qlease_core::RobotId;
 
 use crate::terminal::{escape_text, format_table, print_note, write_standard_error};
@@ -18,8 +18,8 @@ const REPEATED_ROW_COUNT_MAX: usize = 10;
 pub async fn plan_with_choice(
     selector: &Selector,
     can_ask: bool,
-    plan_change: impl AsyncFn(&Selector) -> Result<ChangePlan, ClientError>,
-) -> anyhow::Result<Result<ChangePlan, ClientError>> {
+    plan_change: impl AsyncFn(&Selector) -> Result<FleetPlan, ClientError>,
+) -> anyhow::Result<Result<FleetPlan, ClientError>> {
     let mut selector = selector.clone();
     loop {
         match plan_change(&selector).await {

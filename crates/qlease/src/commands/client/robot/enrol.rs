@@ -1,10 +1,13 @@
 //! `qlease robot enrol`.
 
+use qlease_client::{CellFailure, ChangePlan, Client, FleetPlan};
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotAction, RobotChange};
 
 use super::selector::{merge_labels, parse_label};
-use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::fleet_session::FleetSession;
+use crate::commands::client::session::DecisionArguments;
+use crate::terminal::print_notes;
 
 #[derive(clap::Args)]
 pub struct EnrolArguments {
@@ -31,14 +34,10 @@ pub struct EnrolArguments {
     decision: DecisionArguments,
 }
 
-pub async fn enrol_robot(
-    arguments: EnrolArguments,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
-    let (sites, record) = tokio::try_join!(
-        session.client.get_site_directory(),
-        session.client.get_robot(&arguments.id)
-    )?;
+pub async fn enrol_robot(arguments: EnrolArguments, session: &FleetSession) -> anyhow::Result<()> {
+    let cell = session.fleet.find_site_cell(&arguments.site).await?;
+    let (sites, record) =
+        tokio::try_join!(cell.get_site_directory(), cell.get_robot(&arguments.id))?;
     let site_id = sites.find_site(&arguments.site)?.id;
     let action = RobotAction::Enrol {
         expected_version: record.version,
@@ -51,8 +50,29 @@ pub async fn enrol_robot(
         robot_id: arguments.id,
         action,
     };
-    let report = session
-        .apply_changes(vec![change], arguments.decision.get_reason())
-        .await;
-    session.print_report(&report)
+    let plan = cell.plan_entries(vec![change]).await;
+    let plan = check_enrolments(cell, plan, session).await?;
+    session.print_report(
+        &session
+            .apply_plan(plan, arguments.decision.get_reason())
+            .await,
+    )
+}
+
+/// Returns `plan` without the robots whose ID or key another cell has.
+pub async fn check_enrolments(
+    cell: Client,
+    plan: ChangePlan,
+    session: &FleetSession,
+) -> anyhow::Result<FleetPlan> {
+    let mut plan = FleetPlan::from_parts(vec![(cell, plan)]);
+    print_unchecked_cells(&session.fleet.exclude_duplicates(&mut plan).await?);
+    Ok(plan)
+}
+
+pub fn print_unchecked_cells(failures: &[CellFailure]) {
+    print_notes(
+        "warning: not checked for these IDs and keys; run `qlease doctor` once it answers",
+        failures,
+    );
 }

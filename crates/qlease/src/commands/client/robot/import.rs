@@ -3,17 +3,20 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use qlease_client::ChangeReport;
+use futures::future::try_join_all;
 use qlease_client::inventory::{
-    CSV_SIZE_MAX, ExistingRobots, ImportPlan, Inventory, parse_inventory, plan_import,
+    CSV_SIZE_MAX, ExistingRobots, ImportPlan, Inventory, parse_inventory,
 };
+use qlease_client::{ChangeReport, Client, FleetImport};
 use qlease_config::read_file;
 use qlease_core::Digest;
 use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, RobotAction};
 use serde::Serialize;
 
+use super::enrol::print_unchecked_cells;
+use crate::commands::client::fleet_session::FleetSession;
 use crate::commands::client::report::{check_report, format_report};
-use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::session::{DecisionArguments, print_digest};
 use crate::commands::client::unsaved::{delete_unsaved_removal, record_unsaved_removal};
 use crate::terminal::{format_count, print_note, print_notes};
 
@@ -42,7 +45,7 @@ struct ImportResult {
 
 pub async fn import_robots(
     arguments: &ImportArguments,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
     let path = &arguments.file;
     let bytes = read_file(path, CSV_SIZE_MAX)?;
@@ -67,10 +70,23 @@ async fn import_inventory(
     inventory: Inventory,
     has_unsaved_removal: &mut bool,
     arguments: &ImportArguments,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
-    let mut plan = create_plan(inventory, arguments, session).await?;
-    *has_unsaved_removal &= plan.changes.iter().any(|change| {
+    let existing_robots = match arguments.update {
+        true => ExistingRobots::Update,
+        false => ExistingRobots::Reject,
+    };
+    let FleetImport {
+        summary: plan,
+        changes,
+        unchecked_cells,
+    } = session
+        .fleet
+        .plan_import(inventory, existing_robots)
+        .await?;
+    let has_changes = changes.iter_changes().next().is_some();
+    print_unchecked_cells(&unchecked_cells);
+    *has_unsaved_removal &= changes.iter_changes().any(|change| {
         change.action.only_removes_trust() || matches!(change.action, RobotAction::Move { .. })
     });
 
@@ -90,23 +106,21 @@ async fn import_inventory(
         summary += &format!(" Keys to retire: {}.", retired_keys.len());
     }
     let mut report = None;
-    let is_submitted = plan.errors.is_empty()
-        && !(plan.changes.is_empty() && retired_keys.is_empty())
-        && !arguments.dry_run;
+    let is_submitted =
+        plan.errors.is_empty() && (has_changes || !retired_keys.is_empty()) && !arguments.dry_run;
     if is_submitted {
         arguments
             .decision
             .confirmation
             .require_confirmation(|| format!("{summary}\nImport them?"))?;
-        retire_keys(&retired_keys, arguments.decision.get_reason(), session).await?;
+        let reason = arguments.decision.get_reason();
+        let cells = session.fleet.get_cells().iter();
+        try_join_all(cells.map(|cell| retire_keys(&retired_keys, reason, cell))).await?;
     }
-    if is_submitted && !plan.changes.is_empty() {
+    if is_submitted && has_changes {
         report = Some(
             session
-                .apply_changes(
-                    std::mem::take(&mut plan.changes),
-                    arguments.decision.get_reason(),
-                )
+                .apply_plan(changes, arguments.decision.get_reason())
                 .await,
         );
     }
@@ -142,43 +156,12 @@ async fn import_inventory(
     Ok(result.report.as_ref().map_or(Ok(()), check_report)?)
 }
 
-async fn retire_keys(
-    keys: &[Digest],
-    reason: &str,
-    session: &OperatorSession,
-) -> anyhow::Result<()> {
+async fn retire_keys(keys: &[Digest], reason: &str, cell: &Client) -> anyhow::Result<()> {
     for chunk in keys.chunks(DECISION_ENTRY_COUNT_MAX) {
-        let signed = session
-            .client
-            .sign_decision(Command::RetireRobotKeys(chunk.into()), reason);
-        print_note(format_args!("Sending decision {}", signed.compute_digest()));
-        let result = session.client.submit_decision(&signed).await;
+        let signed = cell.sign_decision(Command::RetireRobotKeys(chunk.into()), reason);
+        print_digest(cell, &signed);
+        let result = cell.submit_decision(&signed).await;
         result.inspect_err(|_| print_note("No robot was imported. The rows without an ID retire keys, which needs an administrator."))?;
     }
     Ok(())
-}
-
-async fn create_plan(
-    inventory: Inventory,
-    arguments: &ImportArguments,
-    session: &OperatorSession,
-) -> anyhow::Result<ImportPlan> {
-    let robot_ids: Vec<_> = inventory.rows.iter().map(|row| row.id.clone()).collect();
-    let records = session.client.get_robots(&robot_ids).await?;
-    let existing_robots = if arguments.update {
-        ExistingRobots::Update
-    } else {
-        ExistingRobots::Reject
-    };
-    let mut plan = plan_import(
-        inventory,
-        records,
-        &session.client.get_site_directory().await?,
-        existing_robots,
-    );
-    if !plan.retired_keys.is_empty() {
-        let (robots, retired_keys) = session.client.read_full_inventory().await?;
-        plan.compare_retired_keys(&robots, &retired_keys);
-    }
-    Ok(plan)
 }

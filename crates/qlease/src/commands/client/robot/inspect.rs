@@ -3,15 +3,15 @@
 use std::path::Path;
 
 use qlease_client::inventory::write_inventory_csv;
-use qlease_client::{Explanation, Exposure, RobotView, Selector};
+use qlease_client::{ClientError, Explanation, Exposure, RobotView, Selector};
 use qlease_config::{OutputKind, write_output_file};
 use qlease_core::RobotId;
 use serde_json::json;
 
-use crate::commands::client::session::OperatorSession;
+use crate::commands::client::fleet_session::FleetSession;
 use crate::terminal::{escape_text, format_count, format_optional, format_table, write_output};
 
-pub const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
+const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
 /// Most zone names in one table cell.
 const LISTED_ZONE_COUNT_MAX: usize = 6;
 
@@ -38,28 +38,24 @@ struct ExplainOutput {
     exposure: Option<Exposure>,
 }
 
-pub async fn list_robots(selector: &Selector, session: &OperatorSession) -> anyhow::Result<()> {
-    let robots = session
-        .client
-        .select_robots(selector)
-        .await?
-        .describe_robots();
-    session.output.print_result(&robots, || {
-        format_table(ROBOT_HEADER, robots.iter().map(format_robot))
-    })
+pub async fn list_robots(selector: &Selector, session: &FleetSession) -> anyhow::Result<()> {
+    let (robots, failures) = session.fleet.list_robots(selector).await?;
+    (session.output).print_result(&robots, || format_robots(&robots, session))?;
+    Ok(ClientError::check_failures(failures)?)
 }
 
 pub async fn export_robots(
     selector: &Selector,
     output_file: Option<&Path>,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
     let (robots, retired_keys) = if *selector == Selector::default() {
-        let (robots, retired_keys) = session.client.read_full_inventory().await?;
+        let (robots, retired_keys) = session.fleet.read_full_inventory().await?;
         (robots, Vec::from_iter(retired_keys))
     } else {
-        let selection = session.client.select_robots(selector).await?;
-        (selection.describe_robots(), Vec::new())
+        let (robots, failures) = session.fleet.list_robots(selector).await?;
+        ClientError::check_failures(failures)?;
+        (robots, Vec::new())
     };
     let Some(path) = output_file else {
         return write_output(|output| write_inventory_csv(output, &robots, &retired_keys));
@@ -81,10 +77,12 @@ pub async fn export_robots(
 
 pub async fn explain_robot(
     arguments: ExplainArguments,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
-    let (client, since, until) = (&session.client, arguments.since, arguments.until);
-    let explanation = client.explain_robot(&arguments.id).await?;
+    let (since, until) = (arguments.since, arguments.until);
+    let (client, mut location) = session.fleet.locate_robot(&arguments.id).await?;
+    let mut explanation = client.explain_robot(&arguments.id).await?;
+    explanation.findings.splice(..0, location.finding.take());
     let exposure = if arguments.contacts || since.is_some() || until.is_some() {
         let period = client.parse_exposure_period(since, until).await?;
         Some(client.find_exposure(&explanation, period).await)
@@ -96,15 +94,24 @@ pub async fn explain_robot(
         exposure,
     };
     session.output.print_result(&output, || {
-        let text = format_explanation(&output.explanation);
+        let text = format_explanation(&output.explanation, session);
         match &output.exposure {
             Some(exposure) => format!("{text}\n\n{}", format_exposure(&arguments.id, exposure)),
             None => text,
         }
-    })
+    })?;
+    Ok(ClientError::check_failures(location.failures)?)
 }
 
-pub fn format_robot(robot: &RobotView) -> [String; 6] {
+pub fn format_robots(robots: &[RobotView], session: &FleetSession) -> String {
+    let rows = robots
+        .iter()
+        .map(|robot| (robot.cell.clone(), format_robot(robot)));
+    // `--ids-from` recognizes a row by its first three columns.
+    session.format_table(ROBOT_HEADER, 3, rows)
+}
+
+fn format_robot(robot: &RobotView) -> [String; 6] {
     let mut zones = robot.zones[..robot.zones.len().min(LISTED_ZONE_COUNT_MAX)].join(", ");
     if robot.zones.len() > LISTED_ZONE_COUNT_MAX {
         zones += &format!(" and {} more", robot.zones.len() - LISTED_ZONE_COUNT_MAX);
@@ -119,10 +126,10 @@ pub fn format_robot(robot: &RobotView) -> [String; 6] {
     ]
 }
 
-fn format_explanation(explanation: &Explanation) -> String {
-    let mut sections = vec![format_table(
-        ROBOT_HEADER,
-        [format_robot(&explanation.robot)],
+fn format_explanation(explanation: &Explanation, session: &FleetSession) -> String {
+    let mut sections = vec![format_robots(
+        std::slice::from_ref(&explanation.robot),
+        session,
     )];
     if explanation.findings.is_empty()
         && let Some(report) = explanation.report

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use qlease_client::Client;
 use qlease_client::join::{
     RobotChoice, TokenReference, TokenTerms, TokenView, WaitingRobot, format_token_id,
 };
@@ -11,8 +12,10 @@ use qlease_config::{FileAccess, JoinTokenFile, OutputKind, resolve_output_file, 
 use qlease_registry::{Command, Labels};
 use serde_json::json;
 
+use super::enrol::check_enrolments;
 use super::selector::{merge_labels, parse_label};
-use crate::commands::client::session::{DecisionArguments, OperatorSession};
+use crate::commands::client::fleet_session::FleetSession;
+use crate::commands::client::session::{DecisionArguments, OperatorSession, print_digest};
 use crate::terminal::{format_count, format_preview, format_table, print_note, print_notes};
 
 const WAITING_HEADER: [&str; 4] = ["ID", "KEY HASH", "LAST SEEN", "PROBLEM"];
@@ -92,30 +95,31 @@ pub struct CreateArguments {
 }
 
 impl TokenArguments {
-    fn into_reference(self) -> anyhow::Result<TokenReference> {
-        Ok(match self.token_file {
+    async fn find_token(self, session: &FleetSession) -> anyhow::Result<(Client, TokenReference)> {
+        let reference = match self.token_file {
             Some(path) => TokenReference::File(JoinTokenFile::load(&path)?.into()),
             None => TokenReference::Id(self.token_id.unwrap_or_default()),
-        })
+        };
+        Ok((session.fleet.find_token_cell(&reference).await?, reference))
     }
 }
 
-pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> anyhow::Result<()> {
-    let client = &session.client;
+pub async fn run_command(command: JoinCommand, session: &FleetSession) -> anyhow::Result<()> {
     match command {
         JoinCommand::JoinToken(TokenCommand::Create(arguments)) => {
-            create_token(arguments, session).await
+            let cell = session.find_site_cell(&arguments.site).await?;
+            create_token(arguments, &cell).await
         }
         JoinCommand::JoinToken(TokenCommand::List) => {
-            let tokens = client.list_join_tokens().await?;
             let header = ["ID", "STATE", "SITE", "ZONES", "LABELS", "USED", "EXPIRES"];
-            session.output.print_result(&tokens, || {
-                format_table(header, tokens.iter().map(format_token))
-            })
+            session
+                .print_items(Client::list_join_tokens, header, format_token)
+                .await
         }
         JoinCommand::JoinToken(TokenCommand::Revoke { token, decision }) => {
-            let token = client
-                .revoke_join_token(&token.into_reference()?, decision.get_reason())
+            let (cell, reference) = token.find_token(session).await?;
+            let token = cell
+                .revoke_join_token(&reference, decision.get_reason())
                 .await?;
             session
                 .output
@@ -123,7 +127,8 @@ pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> any
             Ok(())
         }
         JoinCommand::Waiting(token) => {
-            let list = client.list_waiting_robots(&token.into_reference()?).await?;
+            let (cell, reference) = token.find_token(session).await?;
+            let list = cell.list_waiting_robots(&reference).await?;
             print_notes("warning", &list.warnings);
             print_notes("warning", list.plan_approval(&[]).err().as_slice());
             session.output.print_result(&list.robots, || {
@@ -134,7 +139,7 @@ pub async fn run_command(command: JoinCommand, session: &OperatorSession) -> any
             robots,
             token,
             decision,
-        } => approve_robots(&robots, &token.into_reference()?, &decision, session).await,
+        } => approve_robots(&robots, token, &decision, session).await,
     }
 }
 
@@ -161,7 +166,7 @@ async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> 
     let signed = session
         .client
         .sign_decision(command, arguments.decision.get_reason());
-    print_note(format_args!("Sending decision {}", signed.compute_digest()));
+    print_digest(&session.client, &signed);
     if let Err(error) = session.client.apply_token_decision(&signed).await {
         let context = if error.is_outcome_unknown() {
             format!(
@@ -194,20 +199,22 @@ async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> 
 
 async fn approve_robots(
     choices: &[RobotChoice],
-    reference: &TokenReference,
+    token: TokenArguments,
     decision: &DecisionArguments,
-    session: &OperatorSession,
+    session: &FleetSession,
 ) -> anyhow::Result<()> {
-    let list = session.client.list_waiting_robots(reference).await?;
+    let (cell, reference) = token.find_token(session).await?;
+    let list = cell.list_waiting_robots(&reference).await?;
     print_notes("warning", &list.warnings);
-    let plan = list.plan_approval(choices)?;
+    let plan = check_enrolments(cell.clone(), list.plan_approval(choices)?, session).await?;
+    let changes = Vec::from_iter(plan.iter_changes().cloned());
     if list.robots.is_empty() {
         print_note("No robot waits with this join token.");
     }
-    if !plan.changes.is_empty() {
-        let sites = session.client.get_site_directory().await?;
+    if !changes.is_empty() {
+        let sites = cell.get_site_directory().await?;
         decision.confirmation.require_confirmation(|| {
-            let entries = sites.describe_command(&Command::ChangeRobots(plan.changes.clone()));
+            let entries = sites.describe_command(&Command::ChangeRobots(changes));
             let rows = entries
                 .into_iter()
                 .map(|entry| [entry.target, entry.details]);
@@ -219,11 +226,7 @@ async fn approve_robots(
         })?;
     }
     let reason = list.format_reason(decision.get_reason());
-    session.print_report(
-        &session
-            .send_change(&mut session.client.sign_change(plan, &reason))
-            .await,
-    )
+    session.print_report(&session.apply_plan(plan, &reason).await)
 }
 
 fn format_token(token: &TokenView) -> [String; 7] {

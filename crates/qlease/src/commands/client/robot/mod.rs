@@ -59,11 +59,11 @@ pub async fn run_command(
             session_arguments.connect_for_removals()?
         }
         RobotCommand::Watch { .. } => session_arguments.connect_for_removals()?,
-        _ => session_arguments.connect()?,
+        _ => session_arguments.connect_fleet()?,
     };
     match command {
         RobotCommand::Watch { site, label_keys } => {
-            watch::watch_robots(&session.client, &site, &label_keys, session_arguments).await
+            watch::watch_robots(&session.fleet, &site, &label_keys, session_arguments).await
         }
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await

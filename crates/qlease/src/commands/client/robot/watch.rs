@@ -6,7 +6,8 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use qlease_client::{Client, UntrustedRobots};
+use anyhow::Context;
+use qlease_client::{Client, Fleet, UntrustedRobots};
 use tokio::sync::watch;
 
 use crate::commands::client::session::SessionArguments;
@@ -14,11 +15,18 @@ use crate::commands::client::session::SessionArguments;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn watch_robots(
-    client: &Client,
+    fleet: &Fleet,
     site: &str,
     label_keys: &[String],
     arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
+    // The configuration answers without a connection to any other cell.
+    let mut cells = fleet.get_cells().to_vec();
+    cells.retain(|cell| cell.get_configured_gateways().contains_key(site));
+    let client = &match &cells[..] {
+        [cell] => cell.clone(),
+        _ => fleet.find_site_cell(site).await?,
+    };
     let (sender, lists) = watch::channel(UntrustedRobots::default());
     let follow_site = async {
         client.require_latest_rules().await?;
@@ -38,7 +46,16 @@ async fn print_lists(
     mut lists: watch::Receiver<UntrustedRobots>,
     arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
-    let (config, mut printed) = (arguments.load_config()?, UntrustedRobots::default());
+    let load_config = || {
+        let config = arguments.load_selected_cells()?;
+        let name = client.get_cell_name().cloned().unwrap_or_default();
+        let cell = config.list_cells().find(|(other, _)| **other == name);
+        anyhow::Ok(
+            cell.context("the configuration no longer has the site's cell")?
+                .1,
+        )
+    };
+    let (config, mut printed) = (load_config()?, UntrustedRobots::default());
     loop {
         let change =
             tokio::time::timeout(HEARTBEAT_INTERVAL, lists.wait_for(|list| *list != printed));
@@ -51,7 +68,7 @@ async fn print_lists(
         // The former cluster can still answer after a recovery.
         anyhow::ensure!(
             config.read_trust_bundle()?.cluster == client.get_trust_bundle().cluster
-                && arguments.load_config()? == config,
+                && load_config()? == config,
             "the configuration or its cluster ID has changed"
         );
     }
