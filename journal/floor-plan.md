@@ -13,3 +13,7 @@ introductions, so the plan adds a query and no steady radio traffic. The options
 
 A gateway drops the poses of a robot without a grant, so its marker stays where it was revoked. What moves on is the cross that its neighbours report,
 which does not depend on the revoked robot's word.
+
+`qlease dev --robots 15000` tried the plan with real gateways, on three shared cores. The simulated fleet was overloaded, so only 7,154 of the site's 10,000 robots
+ever sent a pose, and they reported up to 16,900 unmatched detections. A response of 1.5 MB took 76 to 151 ms. Chromium drew the plan 0.3 s after the click, and
+a rectangle of 194 robots was selected and revoked within 2.1 s. All 10,000 have been drawn only from a mock.
