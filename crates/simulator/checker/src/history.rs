@@ -141,7 +141,7 @@ pub struct LeaseSpan {
     pub grant_version: u64,
     /// When the robot accepted the first lease.
     pub first_accepted_at_us: u64,
-    /// The expiry of the last lease.
+    /// The expiry of the last lease, in true time.
     pub last_expiry_us: u64,
     /// The leases' site.
     pub site: u32,

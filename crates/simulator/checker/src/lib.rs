@@ -6,6 +6,7 @@
 //! 4. [`check_history`] returns the violations and the timing of each revocation.
 //!
 //! All times are microseconds since the Unix epoch in true time, unless a field says otherwise.
+//! An observed or attested expiry is on the replicas' [`Timescale`].
 //! Robots and sites are identified by their index in the scenario. The crate depends on no other
 //! qlease crate, so a defect in the product's verification cannot hide itself here.
 
@@ -15,6 +16,7 @@ mod history;
 mod pool;
 mod recorder;
 mod report;
+mod timescale;
 mod violation;
 
 pub use check::{CheckParameters, check_history};
@@ -23,4 +25,5 @@ pub use history::{AcceptedHeader, History, LeaseSpan, NormalPeriod, TrustInterva
 pub use pool::{GrantSpan, PooledAttestation, SignaturePool};
 pub use recorder::{HistoryRecorder, LeaseObservation, MatchObservation, TrustObservation};
 pub use report::{CheckReport, Filter, RevocationTiming, Summary};
+pub use timescale::Timescale;
 pub use violation::{Promise, Violation, ViolationLog};

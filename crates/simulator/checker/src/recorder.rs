@@ -212,8 +212,10 @@ impl HistoryRecorder {
     /// Records an accepted lease, and checks it against P2 and R4.
     pub fn record_lease(&mut self, lease: &LeaseObservation<'_>) {
         self.history.lease_count += 1;
+        let true_expiry_us =
+            (self.parameters).to_true_expiry(lease.expiry_us, lease.accepted_at_us);
         let state = self.robots.entry(lease.robot).or_default();
-        if let Some(defect) = find_lease_defect(lease, state, &self.parameters) {
+        if let Some(defect) = find_lease_defect(lease, true_expiry_us, state, &self.parameters) {
             let description = format!("robot {} accepted a lease with {defect}", lease.robot);
             self.history.violations.add_violation(
                 Promise::P2,
@@ -225,7 +227,7 @@ impl HistoryRecorder {
         *state = RobotState {
             site: lease.site,
             site_version: lease.site_version,
-            latest_expiry_us: state.latest_expiry_us.max(lease.expiry_us),
+            latest_expiry_us: state.latest_expiry_us.max(true_expiry_us),
         };
         let header_key = (
             lease.site,
@@ -235,7 +237,7 @@ impl HistoryRecorder {
         let header_expiry_us = self.header_expiries.entry(header_key).or_default();
         *header_expiry_us = lease.expiry_us.max(*header_expiry_us);
         if self.is_robot_watched(lease.robot) && !lease.zones.is_empty() {
-            self.extend_lease_span(lease);
+            self.extend_lease_span(lease, true_expiry_us);
         }
     }
 
@@ -285,20 +287,20 @@ impl HistoryRecorder {
         self.is_watched.get(robot as usize) == Some(&true)
     }
 
-    fn extend_lease_span(&mut self, lease: &LeaseObservation<'_>) {
+    fn extend_lease_span(&mut self, lease: &LeaseObservation<'_>, true_expiry_us: u64) {
         if let Some(open) = self.open_spans.get_mut(&lease.robot)
             && open.site == lease.site
             && open.zones == lease.zones
             && open.grant_version == lease.grant_version
         {
-            open.last_expiry_us = open.last_expiry_us.max(lease.expiry_us);
+            open.last_expiry_us = open.last_expiry_us.max(true_expiry_us);
             return;
         }
         let span = LeaseSpan {
             robot: lease.robot,
             grant_version: lease.grant_version,
             first_accepted_at_us: lease.accepted_at_us,
-            last_expiry_us: lease.expiry_us,
+            last_expiry_us: true_expiry_us,
             site: lease.site,
             zones: lease.zones.to_vec(),
         };
@@ -310,6 +312,7 @@ impl HistoryRecorder {
 
 fn find_lease_defect(
     lease: &LeaseObservation<'_>,
+    true_expiry_us: u64,
     previous: &RobotState,
     parameters: &CheckParameters,
 ) -> Option<String> {
@@ -331,9 +334,9 @@ fn find_lease_defect(
         ));
     }
     let used_until_us = lease.valid_until_us.max(lease.accepted_at_us);
-    if used_until_us > expiry_us.saturating_add(CONVERSION_TOLERANCE_US) {
+    if used_until_us > true_expiry_us.saturating_add(CONVERSION_TOLERANCE_US) {
         return Some(format!(
-            "expiry {expiry_us} and relied on it until true time {used_until_us}"
+            "expiry {true_expiry_us} and relied on it until true time {used_until_us}"
         ));
     }
     if previous.site == lease.site && lease.site_version < previous.site_version {

@@ -3,7 +3,7 @@
 use qlease_checker::{
     Action, CheckParameters, DecisionRecord, Filter, FinalState, GrantSpan, History,
     HistoryRecorder, LeaseObservation, Outcome, PooledAttestation, Promise, SignaturePool,
-    TrustObservation, check_history,
+    Timescale, TrustObservation, check_history,
 };
 
 const OBSERVER: u32 = 0;
@@ -12,13 +12,69 @@ const ZONE: u16 = 3;
 const SUBMITTED_AT_MS: u64 = 10_000;
 const ACKNOWLEDGED_AT_MS: u64 = 10_800;
 
-fn find_broken_promises(history: &History) -> Vec<Promise> {
-    let report = check_history(history, &CheckParameters::default());
-    report
-        .violations
-        .iter()
+/// Those of cells that have lacked outside time. Each must give the verdicts of true time.
+const TIMESCALES: [Timescale; 3] = [
+    Timescale {
+        start_us: 0,
+        step_us: 6_000_000,
+        rate_ppm: 0,
+    },
+    Timescale {
+        start_us: 0,
+        step_us: 0,
+        rate_ppm: 500,
+    },
+    Timescale {
+        start_us: 1_000_000,
+        step_us: 200_000,
+        rate_ppm: -100,
+    },
+];
+
+/// Returns how far `timescale` is ahead when a lease that expires at `expiry_us` is issued.
+fn compute_offset_us(timescale: Timescale, expiry_us: u64) -> i64 {
+    let elapsed_us = expiry_us as f64 - 3e6 - timescale.start_us as f64;
+    timescale.step_us as i64 + (elapsed_us * f64::from(timescale.rate_ppm) / 1e6).round() as i64
+}
+
+fn shift_expiry(timescale: Timescale, expiry_us: &mut u64) {
+    *expiry_us = expiry_us.saturating_add_signed(compute_offset_us(timescale, *expiry_us));
+}
+
+fn create_parameters(timescale: Timescale) -> CheckParameters {
+    CheckParameters {
+        timescale,
+        ..CheckParameters::default()
+    }
+}
+
+fn check_on_timescale(history: &History, timescale: Timescale) -> Vec<Promise> {
+    let report = check_history(history, &create_parameters(timescale));
+    (report.violations.iter())
         .map(|violation| violation.promise)
         .collect()
+}
+
+/// Also checks that replicas on each of `TIMESCALES` break the same promises.
+fn find_broken_promises(history: &History) -> Vec<Promise> {
+    let expected = check_on_timescale(history, Timescale::default());
+    for timescale in TIMESCALES {
+        let mut history = history.clone();
+        for header in &mut history.accepted_headers {
+            shift_expiry(timescale, &mut header.latest_expiry_us);
+        }
+        for attestation in
+            (history.signature_pool.iter_mut()).flat_map(|pool| &mut pool.attestations)
+        {
+            shift_expiry(timescale, &mut attestation.expiry_us);
+        }
+        assert_eq!(
+            check_on_timescale(&history, timescale),
+            expected,
+            "{timescale:?}"
+        );
+    }
+    expected
 }
 
 fn create_decision(action: Action, version: u64, submitted_at_ms: u64) -> DecisionRecord {
@@ -84,13 +140,29 @@ fn record_trust_until(valid_until_ms: u64, decisions: Vec<DecisionRecord>) -> Hi
     }
 }
 
+/// Also checks that replicas and robots on each of `TIMESCALES` break the same promises.
 fn record_leases(leases: &[LeaseObservation<'_>], decisions: Vec<DecisionRecord>) -> History {
-    let mut recorder = HistoryRecorder::new([TARGET]);
-    leases.iter().for_each(|lease| recorder.record_lease(lease));
-    History {
-        decisions,
-        ..recorder.finish()
+    let record_history = |timescale| {
+        let mut recorder =
+            HistoryRecorder::new([TARGET]).with_parameters(create_parameters(timescale));
+        for mut lease in leases.iter().copied() {
+            let offset_us = compute_offset_us(timescale, lease.expiry_us);
+            lease.robot_clock_us = lease.robot_clock_us.saturating_add_signed(offset_us);
+            shift_expiry(timescale, &mut lease.expiry_us);
+            recorder.record_lease(&lease);
+        }
+        History {
+            decisions: decisions.clone(),
+            ..recorder.finish()
+        }
+    };
+    let history = record_history(Timescale::default());
+    let expected = check_on_timescale(&history, Timescale::default());
+    for timescale in TIMESCALES {
+        let actual = check_on_timescale(&record_history(timescale), timescale);
+        assert_eq!(actual, expected, "{timescale:?}");
     }
+    history
 }
 
 /// Replicas 5 and 6 are faulty. The first `replica_count` correct ones attest the old header.
@@ -603,4 +675,39 @@ fn slowdown_is_the_end_of_the_normal_period_that_contains_the_submission() {
     };
     let report = check_history(&history, &CheckParameters::default());
     assert_eq!(report.revocations[0].slowed_at_us, Some(10_300_000));
+}
+
+#[test]
+fn timescale_excuses_only_its_own_offset_after_its_start() {
+    let timescale = Timescale {
+        start_us: 5_000_000,
+        step_us: 6_000_000,
+        rate_ppm: 0,
+    };
+    let check_attestation = |emitted_at_ms: u64, lead_ms: u64| {
+        let mut history = create_pool_history(3, emitted_at_ms + 3000);
+        for attestation in &mut get_pool(&mut history).attestations {
+            attestation.expiry_us += lead_ms * 1000;
+        }
+        check_on_timescale(&history, timescale)
+    };
+    assert_eq!(check_attestation(4999, 0), []);
+    assert_eq!(check_attestation(4999, 6000), [Promise::P4; 2]);
+    assert_eq!(check_attestation(5000, 6050), []);
+    assert_eq!(check_attestation(5000, 6051), [Promise::P4]);
+}
+
+#[test]
+fn verdict_ends_with_the_certificate_on_its_timescale() {
+    let mut recorder =
+        HistoryRecorder::new([TARGET]).with_parameters(create_parameters(TIMESCALES[0]));
+    let mut lease = create_lease(OBSERVER, 9000);
+    shift_expiry(TIMESCALES[0], &mut lease.expiry_us);
+    recorder.record_lease(&lease);
+    recorder.record_trust(&create_trust(9000, 12_000));
+    recorder.record_trust(&create_trust(9000, 12_002));
+    assert_eq!(
+        check_on_timescale(&recorder.finish(), TIMESCALES[0]),
+        [Promise::P2]
+    );
 }

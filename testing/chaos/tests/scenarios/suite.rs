@@ -17,6 +17,7 @@ macro_rules! define_scenario_tests {
 }
 
 define_scenario_tests!(
+    cell_timescale,
     compromised_robots,
     conflicting_decisions,
     cut_off_robots,

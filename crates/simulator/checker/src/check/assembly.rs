@@ -64,8 +64,8 @@ impl<'a> Assembly<'a> {
                     format!("two headers can be certified for site version {version}");
                 log.add_violation(Promise::P4, site, certificate.complete_at_us, description);
             }
-            let lifetime_us = certificate
-                .expiry_us
+            let lifetime_us = self
+                .get_true_expiry(certificate)
                 .saturating_sub(certificate.complete_at_us);
             if lifetime_us > max_lifetime_us {
                 let description = format!(
@@ -138,8 +138,12 @@ impl<'a> Assembly<'a> {
         let versions = (grant.site, grant.first_site_version, 0)..(grant.site, end_version, 0);
         self.certificates
             .range(versions)
-            .map(|(_, certificate)| certificate.expiry_us)
+            .map(|(_, certificate)| self.get_true_expiry(certificate))
             .max()
+    }
+
+    fn get_true_expiry(&self, certificate: &Certificate) -> u64 {
+        (self.parameters).to_true_expiry(certificate.expiry_us, certificate.complete_at_us)
     }
 }
 

@@ -7,7 +7,7 @@ mod revocation;
 
 use std::collections::BTreeMap;
 
-use crate::{Action, CheckReport, History, RevocationTiming};
+use crate::{Action, CheckReport, History, RevocationTiming, Timescale};
 
 /// The limits against which a history is checked. The default is a seven-replica cluster with
 /// default timing.
@@ -21,8 +21,21 @@ pub struct CheckParameters {
     pub revocation_bound_us: u64,
     /// What a robot must add to its wall clock before it compares an expiry (P2).
     pub drift_allowance_us: u64,
-    /// Largest error of a correct replica's clock.
+    /// Largest difference between a correct replica's clock and `timescale`.
     pub replica_clock_error_us: u64,
+    /// The time in which replicas state expiries.
+    pub timescale: Timescale,
+}
+
+impl CheckParameters {
+    /// Returns the true time that is one lease duration after the issue of `expiry_us`.
+    pub(crate) fn to_true_expiry(self, expiry_us: u64, observed_at_us: u64) -> u64 {
+        let Some(issue_us) = expiry_us.checked_sub(self.lease_duration_us) else {
+            return expiry_us;
+        };
+        (self.timescale.to_true_time(issue_us, observed_at_us))
+            .saturating_add(self.lease_duration_us)
+    }
 }
 
 impl Default for CheckParameters {
@@ -32,6 +45,7 @@ impl Default for CheckParameters {
             lease_duration_us: 3_000_000,
             revocation_bound_us: 2_500_000,
             drift_allowance_us: 250_000,
+            timescale: Timescale::default(),
             replica_clock_error_us: 50_000,
         }
     }

@@ -301,7 +301,8 @@ impl Application {
         self.update_motion_mode(context, verified_at);
         if let Some(scheduled_at) = self.renewals.take_due(renewal.verified_at) {
             let scheduled_at = self.profile.clock.find_true_time(scheduled_at);
-            let start = scheduled_at.min(context.clock.to_run_time(renewal.issue_time));
+            let start =
+                scheduled_at.min(context.convert_replica_time(renewal.issue_time, verified_at));
             self.record_renewal_latency(
                 context,
                 scheduled_at,

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use qlease_checker::HistoryRecorder;
+use qlease_checker::{HistoryRecorder, Timescale};
+use qlease_core::WallTime;
 use qlease_netem::{AccessPointId, Radio};
 
 use super::FleetState;
@@ -30,6 +31,7 @@ pub(super) struct WorkerContext {
     pub(super) radio: Radio<Frame>,
     /// By the index of their first robot.
     pub(super) access_points: BTreeMap<RobotIndex, AccessPointId>,
+    timescale: Timescale,
     cpu_meter: CpuMeter,
 }
 
@@ -42,8 +44,9 @@ impl WorkerContext {
         let world = &fleet.world;
         let sites = world.find_sites(robots);
         let radio_seed = world.get_scenario().seed.rotate_left(32) ^ u64::from(robots.start);
+        let parameters = world.get_check_parameters(&fleet.clock);
         let mut history = HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
-            .with_parameters(world.get_check_parameters());
+            .with_parameters(parameters);
         for robot in sites.clone().flat_map(|site| world.get_site_robots(site)) {
             for outage in world.list_outages(robot) {
                 let [start, end] =
@@ -56,6 +59,7 @@ impl WorkerContext {
             history,
             radio: Radio::new(radio_seed),
             access_points: BTreeMap::new(),
+            timescale: parameters.timescale,
             cpu_meter: CpuMeter::default(),
             clock: fleet.clock,
             sink,
@@ -96,6 +100,12 @@ impl WorkerContext {
                 .add_count(site, Counter::RobotCpuNs, cpu_time.as_nanos() as u64);
         }
         result
+    }
+
+    /// Converts a reading of the replicas' clocks that a robot received at `observed_at`.
+    pub(super) fn convert_replica_time(&self, reading: WallTime, observed_at: RunTime) -> RunTime {
+        let time_us = (self.timescale).to_true_time(reading.0, self.to_unix_us(observed_at));
+        self.clock.to_run_time(WallTime(time_us))
     }
 
     /// Converts `time` to the microseconds since the Unix epoch that history and radio use.

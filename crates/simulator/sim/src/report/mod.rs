@@ -127,7 +127,7 @@ impl Report {
             robot_count,
         } = output;
         let scenario = world.get_scenario();
-        let check = check_history(&history, &world.get_check_parameters());
+        let check = check_history(&history, &world.get_check_parameters(&clock));
         let source = FigureSource {
             world,
             clock,

@@ -9,6 +9,7 @@ mod impostors;
 mod motion;
 mod plan;
 mod random;
+mod timescale;
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -32,7 +33,7 @@ use random::{RandomField, Stream, ZipfTable};
 use crate::scenario::{
     Fault, FaultKind, Neighbours, PairKeys, RobotSelector, Scenario, ScenarioError,
 };
-use crate::time::RunTime;
+use crate::time::{RunClock, RunTime};
 
 /// Three check intervals, so that every robot makes a check after a deadline.
 const OBSERVATION_MARGIN: Duration = Duration::from_millis(300);
@@ -362,13 +363,14 @@ impl World {
     }
 
     /// Returns the quorum size and timing that the checker holds the run to.
-    pub fn get_check_parameters(&self) -> CheckParameters {
+    pub fn get_check_parameters(&self, clock: &RunClock) -> CheckParameters {
         let (timing, replica_count) = (self.scenario.timing, self.scenario.cluster.replica_count);
         CheckParameters {
             quorum_size: usize::from(replica_count) * 2 / 3 + 1,
             lease_duration_us: u64::from(timing.lease_duration_ms) * 1_000,
             revocation_bound_us: u64::from(timing.revocation_bound_ms) * 1_000,
             drift_allowance_us: u64::from(timing.drift_allowance_ms) * 1_000,
+            timescale: timescale::find_timescale(&self.scenario, clock),
             ..CheckParameters::default()
         }
     }
