@@ -53,7 +53,7 @@ def measure_socket_call_us(
 
 def measure_cpu_percent(agent: Agent) -> float:
     def read_cpu_ns() -> int:
-        paths = Path(f"/proc/{agent.program.process.pid}/task").glob("*/schedstat")
+        paths = Path(f"/proc/{agent.program.popen.pid}/task").glob("*/schedstat")
         return sum(int(path.read_text().split()[0]) for path in paths)
 
     start_cpu_ns, start_ns = read_cpu_ns(), time.perf_counter_ns()
@@ -87,7 +87,7 @@ def run_benchmarks(workspace: Workspace) -> None:
         lambda: measure_socket_call_us(agent, [request], {"speed_limit_m_s": None}),
     )
     print_runs("agent CPU, % of a core", lambda: measure_cpu_percent(agent))
-    for line in Path(f"/proc/{agent.program.process.pid}/status").read_text().splitlines():
+    for line in Path(f"/proc/{agent.program.popen.pid}/status").read_text().splitlines():
         if line.startswith(("VmHWM", "RssAnon")):
             print("agent", *line.split())
 

@@ -1,9 +1,10 @@
-"""Runs `qlease dev`, agents and other programs on loopback for tests and benchmarks."""
+"""Runs `qlease dev`, and agents with library clients, for tests, examples and benchmarks.
+
+It builds on the processes of testing/system, but needs no namespaces and thus no root.
+"""
 
 import json
 import os
-import signal
-import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -15,9 +16,14 @@ from typing import TypeVar
 
 import qlease
 
-REPOSITORY = Path(__file__).resolve().parents[2]
-TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"))
-QLEASE = Path(os.environ.get("QLEASE_PROGRAM", TARGET_DIRECTORY / "release/qlease"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "testing"))
+
+from system.harness import QLEASE as QLEASE
+from system.harness import REPOSITORY as REPOSITORY
+from system.harness import Process as Process
+from system.harness import assertions, run_command
+from system.harness.cluster import TARGET_DIRECTORY as TARGET_DIRECTORY
+
 C_BUILD_DIRECTORY = TARGET_DIRECTORY / "cmake"
 SITE = "north"
 
@@ -30,35 +36,14 @@ def read_boot_time() -> float:
 
 def wait_until(get_value: Callable[[], Value | None], timeout_s: float = 60) -> Value:
     """Return the first true result of `get_value`."""
-    deadline = read_boot_time() + timeout_s
-    while not (value := get_value()):
-        assert read_boot_time() < deadline, f"condition is {value!r} after {timeout_s} s"
-        time.sleep(0.005)
-    return value
-
-
-@dataclass
-class Program:
-    process: subprocess.Popen[bytes]
-    log_path: Path
-
-    def read_last_line(self) -> str:
-        return ["", *self.log_path.read_text().split("\n")][-2]
-
-    def stop_process(self) -> None:
-        self.process.send_signal(signal.SIGCONT)
-        self.process.terminate()
-        try:
-            self.process.wait(20)
-        finally:
-            self.process.kill()
+    return assertions.wait_until(get_value, repr(get_value), timeout_s, interval_s=0.005)
 
 
 @dataclass
 class Agent:
     robot_id: str
     socket_path: Path
-    program: Program
+    program: Process
     client: qlease.Client
 
 
@@ -72,20 +57,17 @@ class Workspace(ExitStack):
 
     _unique_numbers = count()
 
-    def start_program(self, *command: object) -> Program:
-        log_path = self.directory / f"{Path(str(command[0])).name}-{next(self._unique_numbers)}.log"
-        with log_path.open("wb") as log:
-            process = subprocess.Popen(
-                list(map(str, command)), stdout=log, stderr=log, env=self.environment
-            )
-        program = Program(process, log_path)
+    def start_program(self, *command: object) -> Process:
+        name = f"{Path(str(command[0])).name}-{next(self._unique_numbers)}"
+        program = Process(self.directory / f"{name}.log", command)
+        program.environment = self.environment
+        program.start_process()
+        self.callback(program.kill_process)
         self.callback(program.stop_process)
         return program
 
     def run_qlease(self, *arguments: object) -> str:
-        return subprocess.check_output(
-            [QLEASE, *map(str, arguments)], env=self.environment, text=True
-        )
+        return run_command(QLEASE, *arguments, environment=self.environment).stdout
 
     def read_agent_json(self, command: str, robot_id: str) -> dict[str, object]:
         config_path = self.directory / robot_id / "agent.toml"
@@ -111,7 +93,7 @@ class Workspace(ExitStack):
         )
         return robot_id
 
-    def start_adapter(self, socket_path: Path, *options: str) -> Program:
+    def start_adapter(self, socket_path: Path, *options: str) -> Process:
         program = Path(sys.executable).with_name("qlease-ros2")
         return self.start_program(
             program, f"--agent-socket={socket_path}", "--max-speed=2", *options

@@ -1,7 +1,6 @@
 """Real agents against `qlease dev`, driven from C and from Python."""
 
 import math
-import signal
 import subprocess
 import sys
 import time
@@ -59,7 +58,7 @@ def test_client_of_a_frozen_agent_keeps_the_deadlines_and_recovers(
     establish_trust(frozen, peer)
     establish_trust(frozen, revoked)
 
-    frozen.program.process.send_signal(signal.SIGSTOP)
+    frozen.program.pause_process()
     frozen_at = read_boot_time()
     workspace.revoke_robot(revoked.robot_id)
     assert (
@@ -76,7 +75,7 @@ def test_client_of_a_frozen_agent_keeps_the_deadlines_and_recovers(
     with pytest.raises(qlease.AgentUnavailableError, match="timed out"):
         client.export_lease()
 
-    frozen.program.process.send_signal(signal.SIGCONT)
+    frozen.program.resume_process()
     wait_until(lambda: client.check_peer(peer.robot_id, 0))
     assert client.get_motion().speed_limit_m_s == math.inf
     assert not client.check_peer(revoked.robot_id, 0)

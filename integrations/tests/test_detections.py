@@ -1,7 +1,6 @@
 """Checks of detections through Python, and the lifts that build on them, against `qlease dev`."""
 
 import math
-import signal
 import time
 
 import pytest
@@ -29,7 +28,7 @@ def test_library_matches_without_waiting_for_its_agent(workspace: Workspace) -> 
             check_scan(observer, 0, invalid)
     with pytest.raises(ValueError, match="object_class"):
         qlease.Detection(0, 0, 0.04, "pallet")
-    observer.program.process.send_signal(signal.SIGSTOP)
+    observer.program.pause_process()
     wait_until(lambda: list_matches(check_peer())[0] == (None, "unmatched"))
     assert [match.is_limiting for match in check_peer().matches] == [True, False]
 

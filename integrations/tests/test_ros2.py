@@ -16,7 +16,7 @@ from cyclonedds.domain import DomainParticipant
 from cyclonedds.pub import DataWriter
 from cyclonedds.qos import Policy, Qos
 from cyclonedds.sub import DataReader
-from harness import REPOSITORY, Agent, Program, Workspace, wait_until
+from harness import REPOSITORY, Agent, Process, Workspace, wait_until
 from qlease_ros2.diagnostic_messages import DiagnosticArray
 from qlease_ros2.discovery import LOCALHOST_CONFIG, create_domain, create_domain_config
 from qlease_ros2.endpoints import PublisherDirectory, StatePublisher
@@ -70,7 +70,7 @@ def participant(workspace: Workspace, monkeypatch: pytest.MonkeyPatch) -> Domain
     return DomainParticipant(DOMAIN_ID)
 
 
-def start_adapter(workspace: Workspace, *options: str) -> tuple[Agent, Program]:
+def start_adapter(workspace: Workspace, *options: str) -> tuple[Agent, Process]:
     agent = workspace.start_agent()
     return agent, workspace.start_adapter(agent.socket_path, *options)
 
@@ -95,7 +95,7 @@ def test_subscriber_gets_the_minimum_limit_again_after_its_restart(
     wait_until(lambda: check_limit(SpeedLimit(HEADER, True, 40.0), "0.8"))
     workspace.revoke_robot(agent.robot_id)
     wait_until(lambda: subscriber.read_last_line() == "0.3")
-    subscriber.process.kill()
+    subscriber.popen.kill()
     subscriber = workspace.start_program(*command)
     wait_until(lambda: subscriber.read_last_line() == "0.3")
     wait_until(lambda: check_limit(SpeedLimit(HEADER, False, 0.1), "0.1"))
@@ -158,8 +158,8 @@ def test_commands_are_clamped_when_the_agent_freezes(
         return reader.take() == [create_command(expected_speed)]
 
     wait_until(lambda: check_output(1.2))
-    adapter.process.send_signal(signal.SIGHUP)
-    agent.program.process.send_signal(signal.SIGSTOP)
+    adapter.popen.send_signal(signal.SIGHUP)
+    agent.program.pause_process()
     wait_until(lambda: check_output(0.3))
     wait_until(lambda: reader.take() == [create_command(0.0)])
 

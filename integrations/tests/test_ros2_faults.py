@@ -75,7 +75,7 @@ def test_undecodable_command_is_replaced_by_zero(
     wait_until(lambda: check_speed(TwistStamped(HEADER, Twist(Vector3(0.2))), 0.2))
     malformed = encode_in_latin_1(TwistStamped(Header(Time(), "map?"), Twist(Vector3(0.2))))
     wait_until(lambda: check_speed(malformed, 0.0), timeout_s=20)
-    wait_until(lambda: "cmd_vel_unclamped: cannot decode" in adapter.log_path.read_text())
+    wait_until(lambda: "cmd_vel_unclamped: cannot decode" in adapter.read_log())
     wait_until(lambda: check_speed(TwistStamped(HEADER, Twist(Vector3(0.1))), 0.1))
 
 

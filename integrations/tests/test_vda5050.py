@@ -10,7 +10,7 @@ import uuid
 from pathlib import Path
 
 import pytest
-from harness import QLEASE, SITE, Program, Workspace, run_cluster, wait_until
+from harness import QLEASE, SITE, Process, Workspace, run_cluster, wait_until
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from qlease_vda5050.bridge import build_pause_message
@@ -41,7 +41,7 @@ class Warehouse:
         workspace.callback(self.observer.loop_stop)
         self.bridge = self.start_bridge()
 
-    def start_bridge(self) -> Program:
+    def start_bridge(self) -> Process:
         return self.workspace.start_program(
             Path(sys.executable).with_name("qlease-vda5050"),
             f"--site={SITE}",
@@ -52,13 +52,13 @@ class Warehouse:
             *self.options,
         )
 
-    def start_broker(self, settings: str = "") -> Program:
+    def start_broker(self, settings: str = "") -> Process:
         config_path = self.workspace.directory / "mosquitto.conf"
         config_path.write_text(f"listener {self.port} 127.0.0.1\nallow_anonymous true\n{settings}")
         broker = self.workspace.start_program(
             shutil.which("mosquitto") or "/usr/sbin/mosquitto", "-c", config_path
         )
-        wait_until(lambda: "running" in broker.log_path.read_text())
+        wait_until(lambda: "running" in broker.read_log())
         return broker
 
     def start_robot(self, serial_number: str) -> str:
@@ -121,7 +121,7 @@ def test_revoked_robot_is_paused_across_a_broker_restart(
 
     warehouse.broker.stop_process()
     workspace.revoke_robot(robot_id)
-    wait_until(lambda: f"{robot_id} is revoked" in warehouse.bridge.log_path.read_text())
+    wait_until(lambda: f"{robot_id} is revoked" in warehouse.bridge.read_log())
     warehouse.start_broker()
     wait_until(lambda: warehouse.paused_by_serial_number == expected_states)
     wait_until(warehouse.check_silence)
@@ -192,7 +192,7 @@ def test_pause_that_the_broker_denies_is_an_error(workspace: Workspace) -> None:
     # An empty access control list denies every topic.
     warehouse.start_broker("acl_file /dev/null\n")
     workspace.revoke_robot(robot_id)
-    wait_until(lambda: "'denied') is not paused" in warehouse.bridge.log_path.read_text())
+    wait_until(lambda: "'denied') is not paused" in warehouse.bridge.read_log())
     assert not warehouse.paused_by_serial_number["denied"]
     workspace.run_qlease("robot", "reinstate", robot_id, "--reason=test", "--yes")
 
@@ -202,11 +202,11 @@ def test_outage_pauses_no_robot(tmp_path: Path) -> None:
         with run_cluster(tmp_path):
             warehouse = Warehouse(workspace, "3.0.0", "vda5050/v3")
             warehouse.start_robot("active")
-        wait_until(lambda: "cannot read revocations" in warehouse.bridge.log_path.read_text())
-        warehouse.bridge.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: "cannot read revocations" in warehouse.bridge.read_log())
+        warehouse.bridge.popen.send_signal(signal.SIGHUP)
         assert warehouse.check_silence()
         assert (warehouse.actions, warehouse.paused_by_serial_number) == ([], {"active": False})
-        assert warehouse.bridge.process.poll() is None
+        assert warehouse.bridge.popen.poll() is None
 
 
 @pytest.mark.parametrize("serial_number", ["", "a/b", "+", "#", "$SYS", "a\uffff"])

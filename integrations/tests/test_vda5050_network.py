@@ -26,5 +26,5 @@ def test_bridge_exits_when_its_network_thread_dies(workspace: Workspace) -> None
     with connection:
         connection.recv(1024)
         connection.sendall(CONNACK_IDENTIFIER_REJECTED)
-        assert bridge.process.wait(TIMEOUT_S) == 1
-    assert "a thread of the bridge stopped" in bridge.log_path.read_text()
+        assert bridge.popen.wait(TIMEOUT_S) == 1
+    assert "a thread of the bridge stopped" in bridge.read_log()

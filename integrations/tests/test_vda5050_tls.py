@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import QLEASE, SITE, Program, Workspace, wait_until
+from harness import QLEASE, SITE, Process, Workspace, wait_until
 from qlease_vda5050.main import parse_arguments
 
 CREDENTIALS = {"MQTT_USERNAME": "bridge", "MQTT_PASSWORD": "test-password"}
@@ -25,7 +25,7 @@ def create_certificate(path: Path, subject_name: str) -> Path:
 
 def start_broker_and_bridge(
     workspace: Workspace, certificate: Path, ca_file: Path
-) -> tuple[Program, Program]:
+) -> tuple[Process, Process]:
     password_file = workspace.directory / "passwords"
     subprocess.run(
         ["mosquitto_passwd", "-c", "-b", password_file, *CREDENTIALS.values()], check=True
@@ -57,7 +57,7 @@ def test_pause_is_published_over_tls_with_a_password(workspace: Workspace) -> No
     robot_id = workspace.enrol_robot("vda5050.manufacturer=acme", "vda5050.serial_number=tls")
     workspace.revoke_robot(robot_id)
     workspace.callback(workspace.run_qlease, "robot", "retire", robot_id, "--reason=test", "--yes")
-    wait_until(lambda: "vda5050/v3/acme/tls/instantActions" in broker.log_path.read_text())
+    wait_until(lambda: "vda5050/v3/acme/tls/instantActions" in broker.read_log())
 
 
 @pytest.mark.parametrize(
@@ -77,7 +77,7 @@ def test_wrong_certificate_or_password_is_refused_and_logged(
     _, bridge = start_broker_and_bridge(
         workspace, certificate, certificate if is_trusted else other
     )
-    wait_until(lambda: expected_error in bridge.log_path.read_text(), timeout_s=20)
+    wait_until(lambda: expected_error in bridge.read_log(), timeout_s=20)
 
 
 def test_password_for_a_remote_broker_needs_tls_or_an_option(

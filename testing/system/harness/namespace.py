@@ -35,13 +35,19 @@ class Namespace:
 
     @classmethod
     def create_namespace(cls) -> Self:
-        with cls.get_current().enter_namespace():
-            call_libc("unshare", cls.CLONE_FLAG)
-            return cls.get_current()
+        previous = cls.get_current()
+        call_libc("unshare", cls.CLONE_FLAG)
+        namespace = cls.get_current()
+        previous.move_thread()
+        return namespace
 
     @contextmanager
     def enter_namespace(self) -> Iterator[None]:
         previous = self.get_current()
+        # setns needs privileges even for the current namespace.
+        if os.path.sameopenfile(previous.descriptor, self.descriptor):
+            yield
+            return
         self.move_thread()
         try:
             yield

@@ -96,6 +96,10 @@ class Process:
         """Returns the standard output and error of all starts."""
         return self.log_file.read_text(errors="replace")
 
+    def read_last_line(self) -> str:
+        """Returns the log's last complete line."""
+        return ["", *self.read_log().split("\n")][-2]
+
     def wait_for_log(self, text: str, timeout_s: float = 60) -> None:
         description = f"{self.log_file.stem} logs {text!r}"
         wait_until(lambda: text in self.read_log(), description, timeout_s)
