@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from threading import Lock
 
+from .clock import OffsetClock
 from .cluster import QLEASE, Cluster, Gateway
 from .config import update_config
 from .namespace import NetworkNamespace
@@ -22,6 +23,7 @@ class Cell(Cluster):
 
     def __init__(self, cells: "Cells", name: str, subnet: int) -> None:
         self.cells, self.default_site, self.ip = cells, name, f"10.1.{subnet}.2"
+        self.clock_environment: dict[str, str] = {}
         network, device = NetworkNamespace.create_namespace(), f"cell-{subnet}"
         run_command(f"ip link add name {device} up type veth peer name wan netns", network.path)
         run_command(f"ip address add 10.1.{subnet}.1/24 dev {device}")
@@ -35,6 +37,7 @@ class Cell(Cluster):
 
     def add_process(self, process: AnyProcess) -> AnyProcess:
         process.network = self.network
+        process.environment |= self.clock_environment
         return super().add_process(process)
 
     def create_operator(self, name: str) -> Operator:
@@ -45,6 +48,19 @@ class Cell(Cluster):
         gateways = super().create_gateways(count, site)
         self.cells.write_config()
         return gateways
+
+    def set_clock(self, clock: OffsetClock) -> None:
+        """Gives `clock` to everything on site. Call it before the cell starts."""
+        self.clock_environment = clock.environment
+        self.environment |= clock.environment
+        for replica in self.replicas:
+            replica.environment |= clock.environment
+
+    def make_byzantine(self, indexes: Iterable[int], behaviours: str) -> None:
+        """Makes replicas misbehave from their next start on."""
+        program = self.program.with_name("qlease-chaos")
+        for replica in (self.replicas[index] for index in indexes):
+            replica.command = [program, *replica.command[1:], f"--behaviours={behaviours}"]
 
     def cut_wan(self) -> None:
         """Silently drops every packet to and from the cell."""
