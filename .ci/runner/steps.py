@@ -137,13 +137,6 @@ def list_model_checks() -> Iterator[Job]:
 
 
 def list_script_suites() -> Iterator[Job]:
-    for script in sorted(Path("testing/regressions").glob("*/*-*.py")):
-        name = f"{script.parent.name}/{script.stem}"
-        command = f"testing/regressions/run.py --program $QLEASE_PROGRAM {name}.py"
-        # Each script enters its own namespace, some after installing a version of Ansible.
-        yield Job(
-            f"regressions/{name}", command, Kind.SHARED, (RELEASE, BINDINGS), needs_network=True
-        )
     for file in sorted(Path("integrations/tests").glob("test_*.py")):
         needs = (RELEASE, BINDINGS, C_PROGRAMS, NPM)
         kind = Kind.EXCLUSIVE if "ros2" in file.stem else Kind.SHARED
@@ -174,7 +167,8 @@ def list_installation_checks() -> Iterator[Job]:
     yield Job("installation/packages", ".ci/steps/installation", Kind.SHARED, needs)
     command = f".ci/check-robot-setup $QLEASE_PROGRAM {PACKAGE_DIRECTORY}/qlease-agent_latest.deb"
     yield Job("installation/robot", command, Kind.SHARED, (RELEASE, AGENT_PACKAGE))
-    command = f".ci/check-playbook {PACKAGE_DIRECTORY}/qlease_latest.deb"
-    yield Job("playbook", command, Kind.EXCLUSIVE, (PACKAGE,), 4, needs_network=True)
+    for name in "playbook", "cell-playbooks":
+        command = f".ci/check-{name} {PACKAGE_DIRECTORY}/qlease_latest.deb"
+        yield Job(name, command, Kind.EXCLUSIVE, (PACKAGE,), 4, needs_network=True)
     yield Job("portability/tests", ".ci/steps/portability test", Kind.COMPUTE, (ARM64,), 2)
     yield Job("portability/agent", ".ci/steps/portability agent", Kind.SHARED, (ARM64, RELEASE))

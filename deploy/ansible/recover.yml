@@ -5,6 +5,32 @@
 - name: Select the user
   ansible.builtin.import_playbook: select-user.yml
 
+- name: Fetch the backup from backup_host
+  hosts: replicas:backups
+  become: true
+  gather_facts: false
+  vars:
+    qlease_guard: fetch_backup
+  tasks:
+    - name: Require the lost cluster's ID
+      ansible.builtin.assert:
+        that: qlease_lost_cluster | default('') | string is match('[0-9a-f]+$')
+        fail_msg: Pass -e qlease_lost_cluster=CLUSTER_ID, with the ID that `qlease status` prints, or name this cell in qlease_lost_clusters.
+        quiet: true
+      any_errors_fatal: true
+
+    - name: Fetch the backup, unless you have passed one
+      ansible.builtin.include_tasks: tasks/fetch_backup.yml
+      when: groups.backups | intersect(ansible_play_hosts_all) != [] and qlease_backup_files == []
+
+    - name: Record the transfer's success
+      ansible.builtin.import_tasks: tasks/record_guard.yml
+
+- name: Require the result of backup_host
+  ansible.builtin.import_playbook: require-guard.yml
+  vars:
+    qlease_guard: fetch_backup
+
 - name: Make a backup from the surviving replicas
   hosts: replicas
   become: true
@@ -12,13 +38,6 @@
   vars:
     qlease_guard: select_backup
   tasks:
-    - name: Require the lost cluster's ID
-      ansible.builtin.assert:
-        that: qlease_lost_cluster | default('') | string is match('[0-9a-f]+$')
-        fail_msg: Pass -e qlease_lost_cluster=CLUSTER_ID, with the ID that `qlease status` prints.
-        quiet: true
-      any_errors_fatal: true
-
     # Until the new cluster exists, the old one can have made decisions since an earlier run.
     - name: Find out whether an earlier run has created the new cluster
       ansible.builtin.set_fact:
@@ -35,7 +54,7 @@
 
     - name: Require that no replica has returned to the old cluster
       ansible.builtin.shell: |
-        ! grep -qsxF {{ qlease_lost_cluster_line | quote }} /etc/qlease/trust-bundle.toml ||
+        ! grep -qsxF {{ qlease_lost_cluster_line | quote }} {{ qlease_bundle_file }} ||
           { echo "this replica has the old trust bundle, but the control machine has that of a new cluster" >&2; exit 1; }
       changed_when: false
       any_errors_fatal: true
@@ -82,7 +101,7 @@
     qlease_guard: leave_lost_cluster
 
 - name: Create the new cluster, start the gateways and publish their addresses
-  ansible.builtin.import_playbook: deploy.yml
+  ansible.builtin.import_playbook: servers.yml
 
 - name: Check the new cluster
   hosts: replicas
@@ -143,3 +162,6 @@
           Check the operators and gateway keys, because any that was removed after the backup is valid again.
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}
       run_once: true
+
+- name: Start a new series of backups
+  ansible.builtin.import_playbook: backups.yml

@@ -2,7 +2,7 @@
 # After a play fails, Ansible can continue with the hosts of other plays. This fails all of them, unless
 # tasks/record_guard.yml has recorded qlease_guard.
 - name: End the run if a guard has not passed
-  hosts: all
+  hosts: replicas:gateways:backups:robots
   gather_facts: false
   tasks:
     - name: Require the guard {{ qlease_guard }}

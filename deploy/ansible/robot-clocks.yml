@@ -1,5 +1,5 @@
 ---
-# Needs the generated inventory, and one of yours with the group `robots`.
+# Needs the generated inventory, and one of yours with the group `robots`, or `robots_CELL` for each cell.
 - name: Select the user
   ansible.builtin.import_playbook: select-user.yml
 
@@ -8,8 +8,7 @@
   become: true
   gather_facts: false
   vars:
-    # Limits how fast a false time source can slow the clock on which a lease expires.
-    qlease_chrony_directives: [maxslewrate 500, maxdrift 500, makestep 0.05 -1]
+    qlease_chrony_directory: "{{ qlease_directory }}/robots"
   tasks:
     - name: Require time servers
       ansible.builtin.assert:

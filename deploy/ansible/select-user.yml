@@ -1,7 +1,7 @@
 ---
 # The other playbooks import this one first.
 - name: Use sudo only where the SSH user is not root
-  hosts: all
+  hosts: replicas:gateways:backups:robots
   gather_facts: false
   tasks:
     - name: Require a supported version of Ansible
@@ -9,6 +9,14 @@
         that: ansible_version.full is version('2.14', '>=')
         fail_msg: ansible-core is {{ ansible_version.full }}, expected at least 2.14
         quiet: true
+
+    # Otherwise every cell would give its trust bundle and its time to all robots.
+    - name: Require a group of robots for each cell
+      ansible.builtin.assert:
+        that: groups.robots | difference(groups[qlease_robot_group]) == []
+        fail_msg: The group `robots` has hosts of its own, expected this cell's robots in `{{ qlease_robot_group }}`
+        quiet: true
+      when: qlease_robot_group is defined
 
     - name: Read the user ID
       ansible.builtin.command: id --user

@@ -37,6 +37,31 @@ tests:
           - { labels: '{alertname="QleaseReplicaClock"}', value: 1 }
           - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
 
+  - name: one of two cells loses its quorum
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-0"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-1"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-2"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-3"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-4"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-5"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="north", instance="north-6"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-0"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-1"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-2"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-3"}', values: 1x3 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-4"}', values: 1x1 0x1 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-5"}', values: 1x1 0x1 }
+      - { series: 'qlease_replica_attesting{cell="south", instance="south-6"}', values: 1x1 0x1 }
+      - { series: 'up{job="qlease-replica", cell="south", instance="south-0"}', values: 1x3 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="QleaseQuorumLost", cell="south"}', value: 1 }
+
   - name: replicas attest without their peers or the audit log
     interval: 1m
     input_series:

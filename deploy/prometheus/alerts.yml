@@ -1,26 +1,28 @@
-# Expects the scrape jobs qlease-replica and qlease-gateway of prometheus.yml, for one cluster of
-# seven replicas. docs/runbook.md has the response to each alert.
+# Expects the scrape jobs qlease-replica and qlease-gateway of prometheus.yml, for clusters of seven
+# replicas, which the label `cell` tells apart. docs/runbook.md has the response to each alert.
 groups:
   - name: qlease-replicas
     rules:
       # Replicas that cannot follow the log, because they lack the rules version that three report as active.
       - record: qlease:outdated_replica_rules_version
         expr: >-
-          qlease_replica_supported_rules_version
-            < scalar(min(topk(3, qlease_replica_rules_version)) and count(qlease_replica_rules_version) >= 3)
+          qlease_replica_supported_rules_version < on (cell) group_left () (
+            min by (cell) (topk by (cell) (3, qlease_replica_rules_version)) and count by (cell) (qlease_replica_rules_version) >= 3)
+      - record: qlease:monitored_replicas
+        expr: count by (cell) (up{job="qlease-replica"} or qlease_replica_attesting) or on () vector(0)
       - record: qlease:attesting_replicas
         expr: >-
-          sum(qlease_replica_attesting unless qlease_replica_connected_peers < 4 unless qlease:outdated_replica_rules_version)
-          or vector(0)
+          sum by (cell) (qlease_replica_attesting unless qlease_replica_connected_peers < 4 unless qlease:outdated_replica_rules_version)
+          or qlease:monitored_replicas * 0
       - alert: QleaseReplicasUnmonitored
-        expr: (count(up{job="qlease-replica"} or qlease_replica_attesting) or vector(0)) < 7
+        expr: qlease:monitored_replicas < 7
         for: 2m
         labels: { severity: critical }
         annotations:
           summary: The scrape job qlease-replica has fewer than seven targets, so the other alerts may be wrong.
       # After Prometheus starts, every target has a sample by the time that one target has two.
       - alert: QleaseQuorumLost
-        expr: qlease:attesting_replicas < 5 and on () count_over_time(up{job="qlease-replica"}[5m]) > 1
+        expr: qlease:attesting_replicas < 5 and on (cell) count_over_time(up{job="qlease-replica"}[5m]) > 1
         labels: { severity: critical }
         annotations:
           summary: Fewer than five replicas attest and reach their peers. Revocations may not commit, and robots slow down unless five still attest.
@@ -55,19 +57,19 @@ groups:
           summary: 'A replica''s disk is 80% used, or will be full within 30 days. Days left: {{ printf "%.0f" $value }}.'
       # A faulty replica can report anything. Three reports include one from a correct replica.
       - alert: QleaseRevocationOverdue
-        expr: count(qlease_replica_overdue_sites > 0) >= 3
+        expr: count by (cell) (qlease_replica_overdue_sites > 0) >= 3
         labels: { severity: critical }
         annotations:
           summary: A revocation has not committed within 3 s, so its site gets no leases.
       - alert: QleaseReplicaMisbehaviour
-        expr: count by (replica) (sum by (replica, instance) (qlease_replica_misbehaviour_total) > 0) >= 3
+        expr: count by (cell, replica) (sum by (cell, replica, instance) (qlease_replica_misbehaviour_total) > 0) >= 3
         labels: { severity: critical }
         annotations:
           summary: At least three replicas have seen this replica violate the protocol.
       # An outdated replica reports the valid blocks that it cannot decode.
       - alert: QleaseUnconfirmedMisbehaviour
         expr: >-
-          count by (replica) (sum by (replica, instance) (qlease_replica_misbehaviour_total) > 0
+          count by (cell, replica) (sum by (cell, replica, instance) (qlease_replica_misbehaviour_total) > 0
             unless on (instance) qlease:outdated_replica_rules_version) < 3
         labels: { severity: warning }
         annotations:

@@ -1,9 +1,22 @@
 ---
 # `qlease config generate` writes the other variables to the inventory.
 qlease_directory: "{{ hostvars[qlease_replica_hosts[0]].inventory_dir }}"
-qlease_operator_options: ["--config={{ qlease_directory }}/operator.toml", --output=json]
+qlease_operator_options: ["--config={{ qlease_directory }}/{{ qlease_operator_file_name }}", --output=json]
 # Health checks are repeated this often, one second apart.
 qlease_retry_count: 120
+
+# A host's second replica is an inventory host of its own, with its own unit and directories.
+qlease_has_default_unit: "{{ qlease_replica.unit | default('qlease-replica') == 'qlease-replica' }}"
+qlease_replica_unit: "{{ qlease_replica.unit | default('qlease-replica') }}"
+qlease_state_directory: "{{ qlease_replica.state_directory | default('/var/lib/qlease') }}"
+qlease_config_directory: "{{ qlease_replica.config_directory | default('/etc/qlease') }}"
+qlease_bundle_file: "{{ qlease_config_directory }}/trust-bundle.toml"
+
+qlease_chrony_directory: "{{ qlease_directory }}/hosts/{{ inventory_hostname }}/chrony"
+# Changes when chrony needs another configuration, and is empty if it needs none.
+qlease_clock_revision: >-
+  {{ [] if not qlease_has_default_unit | bool
+     else [lookup('file', qlease_chrony_directory + '/chrony.conf') | hash('sha256')] if qlease_has_own_timescale else qlease_time_servers }}
 
 # These depend on qlease_service, which each play sets to replica or gateway.
 qlease_server: "{{ lookup('vars', 'qlease_' + qlease_service) }}"
@@ -11,11 +24,16 @@ qlease_user: "{{ 'qlease' if qlease_service == 'replica' else 'qlease-gateway' }
 qlease_config_file: "{{ qlease_directory }}/hosts/{{ inventory_hostname }}/{{ qlease_service }}.toml"
 # Covers everything that needs a restart. A host records it once the restarted service is ready, so
 # that an interrupted run is resumed.
-qlease_revision: "{{ ([qlease_package.stat.checksum, lookup('file', qlease_config_file)] + qlease_time_servers) | join(' ') | hash('sha256') }}"
+qlease_revision: "{{ ([qlease_package.stat.checksum, lookup('file', qlease_config_file)] + qlease_clock_revision) | join(' ') | hash('sha256') }}"
 qlease_recorded: "{{ ansible_local | default({}) }}"
-qlease_is_outdated: "{{ qlease_recorded['qlease_' + qlease_service].revision | default('') != qlease_revision }}"
+qlease_record: "{{ qlease_recorded[qlease_server.record] | default({}) }}"
+qlease_is_outdated: "{{ qlease_record.revision | default('') != qlease_revision }}"
 qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.qlease_package.checksum | default('')) != qlease_package.stat.checksum }}"
 
+qlease_backup_directory: /var/lib/qlease-backup/{{ qlease_cell }}
+
+qlease_lost_cluster: "{{ qlease_lost_clusters[qlease_cell] | default('') }}"
+qlease_backup_files: "{{ hostvars.localhost.qlease_fetched_backups | default([]) }}"
 # recover.yml keeps the old trust bundle and the backups of the cluster qlease_lost_cluster here.
 qlease_recovery_directory: "{{ qlease_directory }}/lost-{{ qlease_lost_cluster }}"
 qlease_lost_bundle_file: "{{ qlease_recovery_directory }}/trust-bundle.toml"

@@ -1,8 +1,8 @@
 ---
 - name: Require a replica that belongs to no other cluster
   ansible.builtin.shell: |
-    test ! -e /etc/qlease/trust-bundle.toml || grep -qxF {{ qlease_lost_cluster_line | quote }} /etc/qlease/trust-bundle.toml ||
-      { echo /etc/qlease/trust-bundle.toml is not of cluster {{ qlease_lost_cluster | quote }} >&2; exit 1; }
+    test ! -e {{ qlease_bundle_file }} || grep -qxF {{ qlease_lost_cluster_line | quote }} {{ qlease_bundle_file }} ||
+      { echo {{ qlease_bundle_file }} is not of cluster {{ qlease_lost_cluster | quote }} >&2; exit 1; }
   changed_when: false
   any_errors_fatal: true
 

@@ -13,20 +13,26 @@
 # Replaces the whole file: other sources and leapsectz would apply a smeared leap second again.
 - name: Use only the cluster's time sources
   ansible.builtin.copy:
-    dest: /etc/chrony/chrony.conf
+    src: "{{ qlease_chrony_directory }}/"
+    dest: /etc/chrony/
     mode: "644"
     backup: true
-    content: |
-      # Written by the qlease playbook.
-      {% for server in qlease_time_servers %}
-      server {{ server }} iburst
-      {% endfor %}
-      driftfile /var/lib/chrony/chrony.drift
-      rtcsync
-      {% for directive in qlease_chrony_directives | default(['makestep 1 3']) %}
-      {{ directive }}
-      {% endfor %}
   register: qlease_chrony_config
+
+# qlease-set-clock runs once for each boot, and needs the clock for itself.
+- name: Serve the cell's time
+  when: (qlease_chrony_directory + '/qlease-time.conf') is exists
+  block:
+    - name: Stop chrony
+      ansible.builtin.systemd:
+        name: chrony
+        state: stopped
+
+    - name: Set the clock, and start the time server
+      ansible.builtin.systemd:
+        name: qlease-time
+        enabled: true
+        state: restarted
 
 # A server runs these tasks only while its time sources are not recorded as applied.
 - name: Apply the configuration of chrony

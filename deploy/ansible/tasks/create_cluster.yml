@@ -26,13 +26,15 @@
     - name: Copy the genesis file
       ansible.builtin.copy:
         src: "{{ qlease_directory }}/genesis.bin"
-        dest: /etc/qlease/genesis.bin
+        dest: "{{ qlease_config_directory }}/genesis.bin"
         group: qlease
         mode: "640"
 
     # An interruption inside this command leaves an empty disk. `throttle` limits that to one replica.
     - name: Create the data directory
-      ansible.builtin.command: runuser -u qlease -- qlease init replica --config /etc/qlease/replica.toml --genesis /etc/qlease/genesis.bin
+      ansible.builtin.command: >-
+        runuser -u qlease -- qlease init replica
+        --config {{ qlease_config_directory }}/replica.toml --genesis {{ qlease_config_directory }}/genesis.bin
       register: qlease_initialization
       changed_when: "'Created' in qlease_initialization.stdout"
       throttle: 1

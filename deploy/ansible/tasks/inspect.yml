@@ -1,28 +1,13 @@
 ---
 - name: Find the running services
-  ansible.builtin.command: systemctl is-active qlease-replica qlease-gateway # noqa: command-instead-of-module
+  ansible.builtin.command: systemctl is-active {{ qlease_replica_unit }} qlease-gateway # noqa: command-instead-of-module
   register: qlease_unit_states
   changed_when: false
   failed_when: qlease_unit_states.stdout_lines | length != 2
   check_mode: false
 
-- name: Inspect the control machine
-  delegate_to: localhost
-  become: false
-  run_once: true
-  block:
-    - name: Compute the checksum of package_file
-      ansible.builtin.stat:
-        path: "{{ qlease_package_file }}"
-        checksum_algorithm: sha256
-        follow: true
-      register: qlease_package
-
-    - name: Require package_file
-      ansible.builtin.assert:
-        that: qlease_package.stat.checksum is defined
-        fail_msg: package_file {{ qlease_package_file }} is not a readable file
-        quiet: true
+- name: Find the package
+  ansible.builtin.import_tasks: find_package.yml
 
 - name: Record the state at the start of the run
   ansible.builtin.set_fact:
@@ -55,7 +40,7 @@
   block:
     - name: Look for a trust bundle on the host
       ansible.builtin.stat:
-        path: /etc/qlease/trust-bundle.toml
+        path: "{{ qlease_bundle_file }}"
       register: qlease_host_bundle
 
     - name: Require a host that belongs to no cluster

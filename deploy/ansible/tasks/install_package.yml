@@ -17,8 +17,12 @@
 - name: Install the package and record its checksum
   ansible.builtin.shell: |
     set -e
+    # The replicas of a host, and the cells that back up to it, can all get here at once.
+    exec 9</var/cache/qlease
+    flock 9
+    ! grep -qsF {{ qlease_package.stat.checksum }} /etc/ansible/facts.d/qlease_package.fact || exit 0
     echo '{}' >/etc/ansible/facts.d/qlease_package.fact
-    dpkg --force-confold --install /var/cache/qlease/qlease.deb
+    dpkg --force-confold --install /var/cache/qlease/qlease.deb 9<&-
     echo '{"checksum": "{{ qlease_package.stat.checksum }}"}' >/etc/ansible/facts.d/qlease_package.fact
   changed_when: true
   register: qlease_installation

@@ -3,15 +3,15 @@
 - name: Stop the services, and move the trust bundle aside
   ansible.builtin.shell: |
     set -e
-    grep -qsxF {{ qlease_lost_cluster_line | quote }} /etc/qlease/trust-bundle.toml || exit 0
-    if {{ (qlease_export is defined) | lower }} && systemctl is-active --quiet qlease-replica; then
-      echo "qlease-replica has started after its backup was made; run the playbook again" >&2
+    grep -qsxF {{ qlease_lost_cluster_line | quote }} {{ qlease_bundle_file }} || exit 0
+    if {{ (qlease_export is defined) | lower }} && systemctl is-active --quiet {{ qlease_replica_unit }}; then
+      echo "{{ qlease_replica_unit }} has started after its backup was made; run the playbook again" >&2
       exit 1
     fi
-    systemctl disable --now qlease-replica qlease-gateway
-    directory=/var/lib/qlease/lost-{{ qlease_lost_cluster | quote }}
+    systemctl disable --now {{ qlease_replica_unit }} {{ 'qlease-gateway' if qlease_has_default_unit | bool else '' }}
+    directory={{ qlease_state_directory }}/lost-{{ qlease_lost_cluster | quote }}
     mkdir -p "$directory"
-    mv -v /etc/qlease/trust-bundle.toml "$directory"
+    mv -v {{ qlease_bundle_file }} "$directory"
   register: qlease_removal
   changed_when: qlease_removal.stdout != ''
   when: qlease_export is defined or 'replicas' not in group_names
@@ -22,8 +22,8 @@
   ansible.builtin.shell: |
     set -e
     name=lost-{{ qlease_lost_cluster | quote }}
-    install -d -o qlease -g qlease -m 700 /var/lib/qlease
-    for path in /var/lib/qlease/data /var/lib/qlease/keys; do
+    install -d -o qlease -g qlease -m 700 {{ qlease_state_directory }}
+    for path in {{ qlease_state_directory }}/data {{ qlease_state_directory }}/keys; do
       if mountpoint -q $path || test -L $path; then
         cd $path
         chown qlease: .
@@ -35,8 +35,8 @@
         sync -f .
         find . -maxdepth 1 -type f -delete
       elif test -e $path; then
-        mkdir -p /var/lib/qlease/"$name"
-        mv -v --backup=numbered $path /var/lib/qlease/"$name"
+        mkdir -p {{ qlease_state_directory }}/"$name"
+        mv -v --backup=numbered $path {{ qlease_state_directory }}/"$name"
       fi
     done
   register: qlease_data_move

@@ -10,6 +10,6 @@
 
 - name: Record the revision
   ansible.builtin.copy:
-    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_time_servers, 'radio_protocol': qlease_radio_protocol} | to_json }}"
-    dest: /etc/ansible/facts.d/qlease_{{ qlease_service }}.fact
+    content: "{{ {'revision': qlease_revision, 'time_servers': qlease_clock_revision, 'radio_protocol': qlease_radio_protocol} | to_json }}"
+    dest: /etc/ansible/facts.d/{{ qlease_server.record }}.fact
     mode: "644"

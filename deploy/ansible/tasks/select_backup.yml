@@ -26,11 +26,11 @@
         cmd: |
           set -e
           cat >trust-bundle.toml
-          systemctl stop qlease-replica
+          systemctl stop {{ qlease_replica_unit }}
           name=lost-{{ qlease_lost_cluster | quote }}
-          for path in /var/lib/qlease/data /var/lib/qlease/data/"$name"* /var/lib/qlease/"$name"/data*; do
+          for path in {{ qlease_state_directory }}/data {{ qlease_state_directory }}/data/"$name"* {{ qlease_state_directory }}/"$name"/data*; do
             test ! -d "$path" || set -- "$@" "$path"
-            test ! -e /etc/qlease/trust-bundle.toml || break
+            test ! -e {{ qlease_bundle_file }} || break
           done
           test -n "$*" || exit 0
           qlease backup create --data-dir "$@" --trust-bundle trust-bundle.toml --out backup --output json

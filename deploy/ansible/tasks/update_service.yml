@@ -4,7 +4,7 @@
 
 - name: Restart the service
   ansible.builtin.systemd:
-    name: qlease-{{ qlease_service }}
+    name: "{{ qlease_server.unit }}"
     enabled: true
     state: restarted
 

@@ -61,7 +61,7 @@ class Hosts(Operator):
         ):
             (root / name).mkdir(parents=True)
         shutil.copy(QLEASE, root / "usr/bin/qlease")
-        for unit_file in units.glob("*.service"):
+        for unit_file in units.glob("qlease-*"):
             shutil.copy(unit_file, root / "usr/lib/systemd/system")
         shutil.copy(units / "qlease.sysusers", root / "usr/lib/sysusers.d/qlease.conf")
         script = (REPOSITORY / "deploy/debian/postinst").read_text()

@@ -20,6 +20,7 @@ use crate::{ClientError, ClientOptions};
 #[derive(Clone, Debug)]
 pub struct Client {
     pub(crate) transport: Arc<Transport>,
+    replica_addresses: Arc<[HostAddress]>,
     pub(crate) signing_key: SigningKey,
     pub(crate) gateways: Arc<BTreeMap<String, Vec<HostAddress>>>,
     pub(crate) timeout: Duration,
@@ -59,6 +60,7 @@ impl Client {
         let transport = Transport::spawn(&options, &mut tasks)?;
         Ok(Self {
             transport,
+            replica_addresses: options.replica_addresses.into(),
             signing_key: options.signing_key,
             gateways: Arc::new(options.gateways),
             timeout: options.timeout,
@@ -79,6 +81,11 @@ impl Client {
             fleet_cells: Arc::default(),
             _tasks: Arc::new(tasks),
         })
+    }
+
+    /// Returns the configured address of each replica.
+    pub fn get_replica_addresses(&self) -> &[HostAddress] {
+        &self.replica_addresses
     }
 
     /// Connects with the [`OperatorConfig`] at `path`.

@@ -74,6 +74,9 @@ pub fn run_command(command: &ConfigCommand) -> anyhow::Result<()> {
             let deployment = Deployment::load(&deployment_file)?;
             print_notes("warning", &deployment.list_warnings());
             deployment.write_files(&deployment_file, output_directory)?;
+            for cluster in deployment.list_clusters() {
+                print_message(format_args!("{}", cluster.describe_tolerance()));
+            }
             print_message(format_args!(
                 "Wrote the configuration to {}",
                 output_directory.display()

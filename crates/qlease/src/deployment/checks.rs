@@ -1,26 +1,19 @@
-//! The errors and the placement warnings of a deployment file.
+//! The errors of a deployment file.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
+use qlease_config::{CELL_COUNT_MAX, CellName};
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::directory::SITE_ADDRESS_COUNT_MAX;
 use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_registry::limits::{OPERATOR_COUNT_MAX, SITE_COUNT_MAX};
 use qlease_registry::validate_name;
 
-use super::{Deployment, Site, get_monitoring_port};
-use crate::commands::doctor::operators::format_lockout_warning;
+use super::{Cluster, Deployment, Host, Site, get_monitoring_port};
 
 impl Deployment {
     pub(super) fn check_values(&self) -> anyhow::Result<()> {
-        let replica_count = self.replicas.len();
-        ensure!(
-            (4..=REPLICA_COUNT_MAX)
-                .step_by(3)
-                .any(|count| count == replica_count),
-            "replicas has {replica_count} entries, expected 7, or another 3f + 1 from 4 to {REPLICA_COUNT_MAX}"
-        );
         check_names(
             "administrator",
             self.administrators.keys(),
@@ -32,36 +25,70 @@ impl Deployment {
             self.approval_threshold,
             self.administrators.len()
         );
+        ensure!(
+            !self.cells.contains_key(&CellName::default()),
+            "cells.{} is the name of the cluster at the top level, expected another name",
+            CellName::default()
+        );
+        let clusters = self.list_clusters();
+        let robot_groups = Vec::from_iter(clusters.iter().map(Cluster::get_group_suffix));
+        check_names("cell", robot_groups.iter(), CELL_COUNT_MAX)?;
+        for cluster in &clusters {
+            let add_prefix = |error| anyhow!("{}{error:#}", cluster.format_prefix());
+            cluster.check_values().map_err(add_prefix)?;
+        }
+        check_independence(&clusters)
+    }
+}
+
+impl Cluster<'_> {
+    fn check_values(&self) -> anyhow::Result<()> {
+        let replica_count = self.replicas.len();
+        ensure!(
+            (4..=REPLICA_COUNT_MAX)
+                .step_by(3)
+                .any(|count| count == replica_count),
+            "replicas has {replica_count} entries, expected 7, or another 3f + 1 from 4 to {REPLICA_COUNT_MAX}"
+        );
         check_names(
             "site",
             self.sites.iter().map(|site| &site.name),
             SITE_COUNT_MAX,
         )?;
-        for site in &self.sites {
+        for site in self.sites {
             check_site(site).with_context(|| format!("site {}", site.name))?;
         }
+        if let Some(host) = self.backup_host {
+            ensure!(
+                self.list_sockets().all(|(_, other, _)| other != host),
+                "backup_host {} also has a replica or gateway, expected a host at another site",
+                host.0
+            );
+        }
+        self.check_placement()?;
         self.check_hosts()
     }
 
-    /// A host has one systemd unit of each kind, and those cannot bind privileged ports.
+    fn list_sockets(&self) -> impl Iterator<Item = (&'static str, &Host, u16)> {
+        let replicas =
+            (self.replicas.iter()).map(|replica| ("replica", replica.host, replica.port));
+        let gateways = self.list_gateways();
+        replicas.chain(gateways.map(|(_, gateway)| ("gateway", &gateway.host, gateway.port)))
+    }
+
+    /// A host has one systemd unit for a gateway. No unit can bind privileged ports.
     fn check_hosts(&self) -> anyhow::Result<()> {
-        let replicas = self
-            .replicas
-            .iter()
-            .map(|replica| ("replica", &replica.host.0, replica.port));
-        let gateways = self.sites.iter().flat_map(|site| &site.gateways);
-        let gateways = gateways.map(|gateway| ("gateway", &gateway.host.0, gateway.port));
-        let (mut services, mut sockets) = (BTreeSet::new(), BTreeSet::new());
-        for (service, host, port) in replicas.chain(gateways) {
+        let (mut gateway_hosts, mut sockets) = (BTreeSet::new(), BTreeSet::new());
+        for (service, Host(host), port) in self.list_sockets() {
             ensure!(
-                services.insert((host, service)),
-                "host {host} has more than one {service}"
+                service != "gateway" || gateway_hosts.insert(host),
+                "host {host} has more than one gateway"
             );
             ensure!(
                 (1024..u16::MAX).contains(&port),
                 "port of {service} {host} is {port}, expected 1024 to 65534"
             );
-            if let Some(listen_ip) = self.listen_ip {
+            if let Some(listen_ip) = self.deployment.listen_ip {
                 ensure!(
                     listen_ip.is_unspecified() && (listen_ip.is_ipv6() || !host.contains(':')),
                     "listen_ip {listen_ip} does not cover host {host}, expected 0.0.0.0 for IPv4 or :: for both versions"
@@ -76,40 +103,25 @@ impl Deployment {
         }
         Ok(())
     }
+}
 
-    pub(super) fn get_fault_count_max(&self) -> usize {
-        self.replicas.len() / 3
+/// A shared host would fail in two cells at once, and `--site` must select one cell.
+fn check_independence(clusters: &[Cluster]) -> anyhow::Result<()> {
+    let mut owners = BTreeMap::new();
+    for cluster in clusters {
+        let name = cluster.get_cell_name();
+        let hosts = (cluster.list_sockets()).map(|(_, host, _)| ("host", host.0.clone()));
+        let sites = (cluster.sites.iter()).map(|site| ("site", site.name.to_lowercase()));
+        for key in hosts.chain(sites) {
+            if let Some(other) = owners.insert(key.clone(), name.clone())
+                && other != name
+            {
+                let (kind, value) = key;
+                bail!("{kind} {value} is in the cells {other} and {name}, expected one cell");
+            }
+        }
     }
-
-    pub fn list_warnings(&self) -> Vec<String> {
-        let mut replica_counts = BTreeMap::<_, usize>::new();
-        for replica in &self.replicas {
-            *replica_counts
-                .entry(replica.failure_domain.trim().to_lowercase())
-                .or_default() += 1;
-        }
-        let mut warnings = Vec::from_iter(format_lockout_warning(
-            self.administrators.len(),
-            self.approval_threshold.into(),
-        ));
-        for (domain, replica_count) in replica_counts.into_iter().filter(|(_, count)| *count > 1) {
-            let consequence = match self.get_fault_count_max().checked_sub(replica_count) {
-                None => {
-                    "losing it slows every robot, and compromising it breaks the safety promises"
-                        .into()
-                }
-                Some(margin) => format!("after losing it, {margin} more replicas may fail"),
-            };
-            warnings.push(format!("unsafe placement: failure_domain {domain:?} has {replica_count} replicas, expected 1; {consequence}"));
-        }
-        if self.time_servers.is_empty() {
-            warnings.push("time_servers is empty, so the playbook does not configure chrony; replicas need clocks within 50 ms of true time".into());
-        }
-        for site in self.sites.iter().filter(|site| site.gateways.len() == 1) {
-            warnings.push(format!("unsafe placement: site {} has 1 gateway, expected 2; its failure or upgrade slows the site's robots", site.name));
-        }
-        warnings
-    }
+    Ok(())
 }
 
 fn check_site(site: &Site) -> anyhow::Result<()> {

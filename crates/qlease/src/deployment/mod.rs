@@ -1,17 +1,26 @@
-//! The deployment file: the replicas, sites, zones and gateways of one cluster.
+//! The deployment file: the replicas, sites, zones and gateways of one cluster, or of each cell.
 
 mod checks;
+mod clocks;
+mod host;
+mod inventory;
 mod output;
+mod placement;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 
 use qlease_config::file::FormatVersion;
-use qlease_config::{ConfigFile, HostAddress};
+use qlease_config::{CellName, ConfigFile, HostAddress};
 use qlease_registry::SiteDefinition;
-use qlease_registry::limits::NAME_SIZE_MAX;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+
+use self::host::Host;
+
+const REPLICA_PORT: u16 = 7400;
+/// The distance between the default ports of one host's replicas.
+const REPLICA_PORT_STEP: u16 = 10;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,21 +36,35 @@ pub struct Deployment {
     listen_ip: Option<IpAddr>,
     #[serde(default)]
     time_servers: Vec<Host>,
+    backup_host: Option<Host>,
     /// Its paths are those on each server.
     monitoring_tls: Option<qlease_config::MonitoringTlsConfig>,
-    replicas: Vec<Replica>,
     #[serde(default)]
-    pub sites: Vec<Site>,
+    replicas: Vec<ReplicaEntry>,
+    #[serde(default)]
+    sites: Vec<Site>,
+    #[serde(default)]
+    cells: BTreeMap<CellName, CellTable>,
+}
+
+/// A `[cells.NAME]` table. Its optional settings replace those of the top level.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CellTable {
+    time_servers: Option<Vec<Host>>,
+    backup_host: Option<Host>,
+    replicas: Vec<ReplicaEntry>,
+    #[serde(default)]
+    sites: Vec<Site>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Replica {
+struct ReplicaEntry {
     host: Host,
-    #[serde(default = "get_default::<7400>")]
-    port: u16,
-    /// Replicas with the same value can fail together.
-    failure_domain: String,
+    port: Option<u16>,
+    /// Replicas with the same value can fail together, as those of one host do.
+    failure_domain: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -63,60 +86,57 @@ pub struct Gateway {
     key_generation: u16,
 }
 
-/// A lowercase host name or an IP address. It is also a valid file name and gateway name.
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Host(pub String);
-
-impl TryFrom<String> for Host {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        let name = text.strip_suffix('.').unwrap_or(&text).to_ascii_lowercase();
-        let is_label = |label: &str| {
-            label.starts_with(|character: char| character.is_ascii_alphanumeric())
-                && label
-                    .bytes()
-                    .all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte))
-                && label != "localhost"
-        };
-        let is_reachable = match text.parse::<IpAddr>().map(|ip| ip.to_canonical()) {
-            Ok(IpAddr::V4(ip)) if ip.is_broadcast() => false,
-            Ok(IpAddr::V6(ip)) if ip.is_unicast_link_local() => false,
-            Ok(ip) => !(ip.is_unspecified() || ip.is_loopback() || ip.is_multicast()),
-            // A name that ends in a number is a mistyped IPv4 address.
-            Err(_) => {
-                name.split('.').all(is_label)
-                    && name
-                        .rsplit('.')
-                        .take(1)
-                        .all(|label| label.parse::<u64>().is_err())
-            }
-        };
-        let is_valid = is_reachable
-            && text.starts_with(|character: char| character.is_ascii_alphanumeric())
-            && text.len() <= NAME_SIZE_MAX;
-        if !is_valid {
-            return Err(format!(
-                "host is {text:?}, expected a name or IP address that other machines can reach, without a port and of at most {NAME_SIZE_MAX} bytes"
-            ));
-        }
-        Ok(Self(text.to_ascii_lowercase()))
-    }
+/// A cell, or the cluster at the top level of the file, with the defaults filled in.
+pub struct Cluster<'a> {
+    deployment: &'a Deployment,
+    /// `None` at the top level.
+    table_name: Option<&'a CellName>,
+    time_servers: &'a [Host],
+    backup_host: Option<&'a Host>,
+    replicas: Vec<Replica<'a>>,
+    pub sites: &'a [Site],
 }
 
-impl Host {
-    fn get_address(&self, port: u16) -> HostAddress {
-        match self.0.parse() {
-            Ok(ip_address) => SocketAddr::new(ip_address, port).into(),
-            Err(_) => format!("{}:{port}", self.0)
-                .parse()
-                .expect("host and port are validated"),
-        }
-    }
+struct Replica<'a> {
+    id: usize,
+    host: &'a Host,
+    port: u16,
+    failure_domain: Option<&'a str>,
+    /// Whether another replica of the host has a lower port, and thus the default unit and paths.
+    is_additional: bool,
 }
 
 impl Deployment {
+    /// Lists the cluster at the top level, if there is one, and then the cells.
+    pub fn list_clusters(&self) -> Vec<Cluster<'_>> {
+        let has_top_level =
+            self.cells.is_empty() || !self.replicas.is_empty() || !self.sites.is_empty();
+        let top_level = has_top_level.then(|| Cluster {
+            deployment: self,
+            table_name: None,
+            time_servers: &self.time_servers,
+            backup_host: self.backup_host.as_ref(),
+            replicas: resolve_replicas(&self.replicas),
+            sites: &self.sites,
+        });
+        let cells = self.cells.iter().map(|(name, cell)| Cluster {
+            deployment: self,
+            table_name: Some(name),
+            time_servers: cell.time_servers.as_ref().unwrap_or(&self.time_servers),
+            backup_host: cell.backup_host.as_ref().or(self.backup_host.as_ref()),
+            replicas: resolve_replicas(&cell.replicas),
+            sites: &cell.sites,
+        });
+        top_level.into_iter().chain(cells).collect()
+    }
+
+    /// Returns the file's only cluster, or the cell that has `replica_addresses`.
+    pub fn find_cluster(&self, replica_addresses: &[HostAddress]) -> Option<Cluster<'_>> {
+        self.list_clusters().into_iter().find(|cluster| {
+            self.cells.is_empty() || cluster.list_replica_addresses() == replica_addresses
+        })
+    }
+
     /// Returns where the server at `port` of `host` listens for monitoring. That is loopback, unless
     /// other hosts need a token.
     fn get_monitoring_listen_address(&self, host: &Host, port: u16) -> SocketAddr {
@@ -132,6 +152,66 @@ impl Deployment {
             Ok(_) => Ipv6Addr::UNSPECIFIED.into(),
             Err(_) => Ipv4Addr::UNSPECIFIED.into(),
         })
+    }
+}
+
+impl Cluster<'_> {
+    fn get_cell_name(&self) -> CellName {
+        self.table_name.cloned().unwrap_or_default()
+    }
+
+    fn is_cell(&self) -> bool {
+        !self.deployment.cells.is_empty()
+    }
+
+    /// Starts a message about this cluster.
+    fn format_prefix(&self) -> String {
+        match self.is_cell() {
+            true => format!("cell {}: ", self.get_cell_name()),
+            false => String::new(),
+        }
+    }
+
+    fn get_fault_count_max(&self) -> usize {
+        self.replicas.len() / 3
+    }
+
+    fn list_replica_addresses(&self) -> Vec<HostAddress> {
+        (self.replicas.iter())
+            .map(|replica| replica.host.get_address(replica.port))
+            .collect()
+    }
+
+    fn list_replica_hosts(&self) -> impl Iterator<Item = &Host> {
+        let replicas = self.replicas.iter();
+        replicas.filter_map(|replica| (!replica.is_additional).then_some(replica.host))
+    }
+
+    fn list_gateways(&self) -> impl Iterator<Item = (&Site, &Gateway)> {
+        (self.sites.iter())
+            .flat_map(|site| site.gateways.iter().map(move |gateway| (site, gateway)))
+    }
+}
+
+impl Replica<'_> {
+    /// Returns its name in the inventory and in the directory `hosts`.
+    fn get_inventory_name(&self) -> String {
+        self.add_suffix(&self.host.0, '@')
+    }
+
+    fn get_config_directory(&self) -> String {
+        self.add_suffix("/etc/qlease", '-')
+    }
+
+    fn get_state_directory(&self) -> String {
+        self.add_suffix("/var/lib/qlease", '-')
+    }
+
+    fn add_suffix(&self, name: &str, separator: char) -> String {
+        match self.is_additional {
+            true => format!("{name}{separator}{}", self.id),
+            false => name.into(),
+        }
     }
 }
 
@@ -154,6 +234,30 @@ impl ConfigFile for Deployment {
     fn validate(&self) -> Result<(), String> {
         self.check_values().map_err(|error| format!("{error:#}"))
     }
+}
+
+fn resolve_replicas(entries: &[ReplicaEntry]) -> Vec<Replica<'_>> {
+    let mut default_ports = BTreeMap::new();
+    let mut lowest_ports = BTreeMap::new();
+    let mut replicas = Vec::new();
+    for (id, entry) in entries.iter().enumerate() {
+        let default_port = default_ports.entry(&entry.host).or_insert(REPLICA_PORT);
+        let port = entry.port.unwrap_or(*default_port);
+        *default_port = default_port.saturating_add(REPLICA_PORT_STEP);
+        let lowest_port = lowest_ports.entry(&entry.host).or_insert(port);
+        *lowest_port = port.min(*lowest_port);
+        replicas.push(Replica {
+            id,
+            host: &entry.host,
+            port,
+            failure_domain: entry.failure_domain.as_deref(),
+            is_additional: false,
+        });
+    }
+    for replica in &mut replicas {
+        replica.is_additional = replica.port > lowest_ports[replica.host];
+    }
+    replicas
 }
 
 fn get_local_monitoring_address(port: u16) -> SocketAddr {

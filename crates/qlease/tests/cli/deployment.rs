@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use qlease_config::{ConfigFile, GatewayConfig, OperatorConfig, ReplicaConfig};
+use qlease_config::{
+    CellName, ConfigFile, FleetConfig, GatewayConfig, OperatorConfig, ReplicaConfig,
+};
 use qlease_core::ReplicaId;
 use qlease_replica::keys::{FileKeyStore, KeyStore};
 use serde_json::{Value, json};
@@ -11,6 +13,7 @@ use serde_json::{Value, json};
 use crate::harness::{CommandOutput, run_qlease};
 
 const EXAMPLE: &str = include_str!("../../../../deploy/deployment.toml");
+const CELLS_EXAMPLE: &str = include_str!("../../../../deploy/cells.toml");
 const INIT_CLUSTER: &str = "init cluster --replica 0/replica.pub 1/replica.pub 2/replica.pub 3/replica.pub --admin ana=operator.pub --out-dir .";
 const INIT_REPLICA: &str = "init replica --config replica.toml --genesis genesis.bin";
 
@@ -71,7 +74,7 @@ fn invalid_deployment_is_explained_and_writes_nothing() {
         ),
         ("zones =", "zone =", "unknown field `zone`"),
         ("{ host = \"replica-6", "# ", "replicas has 6 entries"),
-        ("replica-6", "Replica-5", "more than one replica"),
+        ("replica-6", "Replica-5", "differ in failure_domain"),
         ("south-a", "north-a", "more than one gateway"),
         ("south-a.example", "south-a:7500", "without a port"),
         ("south-a.example", "../a", "host is \"../a\""),
@@ -129,6 +132,104 @@ fn unsafe_placement_causes_a_warning() {
         text = text.replace(old, new);
         let output = generate_files(directory.path(), &text).assert_success();
         assert!(output.stderr.contains(expected), "{}", output.stderr);
+    }
+}
+
+#[test]
+fn cells_yield_one_operator_file_and_an_inventory_each() {
+    let directory = tempfile::tempdir().unwrap();
+    let output = generate_files(directory.path(), CELLS_EXAMPLE).assert_success();
+    assert_eq!(output.stderr, "");
+    for expected in [
+        "cell north: 7 replicas on 4 hosts (2+2+2+1) tolerate 1 lost or lying host, and then no further fault.",
+        "cell south: 7 replicas on 7 hosts (1+1+1+1+1+1+1) tolerate 2 lost or lying hosts, and then no further fault.",
+    ] {
+        assert!(output.stdout.contains(expected), "{}", output.stdout);
+    }
+    let fleet = directory.path().join("fleet");
+    let config = FleetConfig::load(&fleet.join("operator.toml")).unwrap();
+    assert_eq!(config.cells.len(), 2);
+    for (name, cell) in config.list_cells() {
+        let cell_directory = fleet.join("cells").join(name.as_str());
+        assert_eq!(
+            OperatorConfig::load(&cell_directory.join("operator.toml")).unwrap(),
+            cell
+        );
+        assert!(cell_directory.join("inventory.json").exists());
+    }
+    let [first, second] = ["north-a.example", "north-a.example@1"].map(|name| {
+        ReplicaConfig::load(&fleet.join(format!("cells/north/hosts/{name}/replica.toml"))).unwrap()
+    });
+    assert_eq!(
+        [first.listen_address.port(), second.listen_address.port()],
+        [7400, 7410]
+    );
+    assert_ne!(first.data_directory, second.data_directory);
+    assert_ne!(first.identity_key_file, second.identity_key_file);
+}
+
+#[test]
+fn added_cells_leave_the_files_of_the_existing_cluster_in_place() {
+    let directory = tempfile::tempdir().unwrap();
+    let fleet = directory.path().join("fleet");
+    let read_replica_file =
+        || fs::read(fleet.join("hosts/replica-3.example/replica.toml")).unwrap();
+    generate_files(directory.path(), EXAMPLE).assert_success();
+    let (expected_file, expected_config) = (
+        read_replica_file(),
+        OperatorConfig::load(&fleet.join("operator.toml")).unwrap(),
+    );
+    let cells = CELLS_EXAMPLE[CELLS_EXAMPLE.find("[cells.").unwrap()..]
+        .replace("north", "dover")
+        .replace("south", "calais");
+    generate_files(directory.path(), &format!("{EXAMPLE}{cells}")).assert_success();
+    assert_eq!(read_replica_file(), expected_file);
+    let config = FleetConfig::load(&fleet.join("operator.toml")).unwrap();
+    assert_eq!(config.cells.len(), 3);
+    assert_eq!(config.cells[&CellName::default()], expected_config.into());
+}
+
+#[test]
+fn invalid_cells_are_explained_and_write_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    for (old, new, expected) in [
+        (
+            "north-d",
+            "north-a",
+            "cell north: host north-a.example has 3 replicas, expected at most 2",
+        ),
+        (
+            "south-g",
+            "north-d",
+            "host north-d.example is in the cells north and south",
+        ),
+        (
+            "name = \"south",
+            "name = \"North",
+            "site north is in the cells north and south",
+        ),
+        ("cells.south", "cells.North", "is listed twice"),
+        ("cells.south", "cells.default", "expected another name"),
+        ("cells.south", "cells.\"../south\"", "invalid cell name"),
+        (
+            "backup.example",
+            "south-c.example",
+            "cell south: backup_host south-c.example also has",
+        ),
+        (
+            "{ host = \"north-d.example\" },",
+            "",
+            "cell north: replicas has 6 entries",
+        ),
+        (
+            "north-a.example\" }",
+            "north-a.example\", port = 7400 }",
+            "port 7400 twice",
+        ),
+    ] {
+        generate_files(directory.path(), &CELLS_EXAMPLE.replace(old, new))
+            .assert_failure(1, expected);
+        assert!(!directory.path().join("fleet").exists());
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use qlease_client::{ClientError, EntryResult};
 use qlease_config::ConfigFile;
 use qlease_config::gateway_key::{GATEWAY_PUBLIC_FILE_NAME, read_gateway_public_file};
@@ -32,10 +32,14 @@ pub async fn apply_deployment(
 ) -> anyhow::Result<()> {
     let deployment = Deployment::load(&arguments.deployment_file)?;
     let (client, decision) = (&session.client, &arguments.decision);
+    let cluster = (deployment.find_cluster(client.get_replica_addresses())).with_context(|| {
+        let file = arguments.deployment_file.display();
+        format!("{file} has no cell with the replica_addresses of the operator's configuration")
+    })?;
     let (sites, access) = tokio::try_join!(client.get_site_directory(), client.get_feed_access())?;
     let fingerprints = BTreeSet::from_iter(access.keys.iter().map(|key| key.fingerprint));
     let (mut commands, mut additions) = (Vec::new(), Vec::new());
-    for site in &deployment.sites {
+    for site in cluster.sites {
         if let Some(command) = sites.plan_site(&site.get_definition()) {
             additions.push(match &command {
                 Command::AddZones { zone_names, .. } => {
