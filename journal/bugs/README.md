@@ -4,11 +4,10 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (10)
+## Open (9)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
-- [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
@@ -24,7 +23,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (386)
+## Fixed (387)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -50,6 +49,7 @@ mechanism or the release that had it is gone.
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
 - [A replica with a blocked log did not exit after a fatal error](blocked-log-prevents-fatal-exit.md)
 - [Blocking a word reported success for a robot that stayed trusted](blocked-word-hides-trusted-robot.md)
+- [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [A capitalized ID makes a list revoke excluded robots and omit listed ones](capitalized-id-disables-sections.md)
 - [A challenge waits for longer than its 3 s](challenge-exceeds-its-timeout.md)
 - [A greeting dropped numeric IDs](chat-message-drops-numeric-ids.md)

@@ -140,6 +140,7 @@ impl Target {
             sender: self.servers[0].sessions[robot].grant_index,
             sequence,
             is_primary: true,
+            is_complete: true,
             stamp,
             pose: None,
             proofs,

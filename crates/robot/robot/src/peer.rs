@@ -92,6 +92,12 @@ pub(crate) struct PeerSet {
     tag_failures: Vec<TokenBucket>,
     /// By gateway index.
     notice_sources: Vec<NoticeSource>,
+    /// When a second gateway last confirmed a notice.
+    notice_confirmed_at: Option<MonotonicTime>,
+    /// When the robot last verified a lease.
+    renewed_at: MonotonicTime,
+    /// When [`Self::review_disputes`] is next due.
+    pub(crate) dispute_timeout: MonotonicTime,
     approach_times: ApproachTimes,
     pub(crate) pose_clock: PoseClock,
     nonces: IssuedNonces,
@@ -161,6 +167,9 @@ impl PeerSet {
             approach_times: ApproachTimes::default(),
             pose_clock: PoseClock::new(&seed, now),
             notice_sources: gateways().map(|_| NoticeSource::default()).collect(),
+            notice_confirmed_at: None,
+            renewed_at: MonotonicTime::ZERO,
+            dispute_timeout: MonotonicTime::MAX,
             nonces: IssuedNonces::default(),
             last_message_sequence: 0,
             needs_renewal: false,
@@ -221,6 +230,7 @@ impl PeerSet {
                 }
             }
         }
+        self.renewed_at = context.now;
         self.review_notices(context.now, membership.site_version, issue_time);
         self.schedule_all(context);
     }
@@ -256,18 +266,30 @@ impl PeerSet {
             return Err(ContactError::OwnRobotId(robot_id.clone()));
         }
         let now = context.now;
+        let needed_at = match proximity {
+            Proximity::Near => now,
+            Proximity::Approaching => {
+                now + self
+                    .approach_times
+                    .compute_wait(context.traffic.get_outage_margin())
+            }
+        };
         if let Some(neighbour) = self.neighbours.find_neighbour_mut(robot_id)
-            && let Some(contact) = &mut neighbour.contact
+            && let Some(mut contact) = neighbour.contact
         {
-            let handle = contact.handle;
-            if (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near) {
+            let has_arrived =
+                (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near);
+            if has_arrived {
                 self.approach_times
                     .record_approach(now.saturating_duration_since(contact.opened_at));
                 contact.proximity = proximity;
-                neighbour.needed_at = neighbour.needed_at.min(now);
+            }
+            if core::mem::take(&mut contact.is_paused) || has_arrived {
+                neighbour.begin_need(needed_at);
+                neighbour.contact = Some(contact);
                 neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
             }
-            return Ok(handle);
+            return Ok(contact.handle);
         }
         self.free_contact_slot(proximity)?;
         self.load_grant(context, robot_id);
@@ -275,19 +297,13 @@ impl PeerSet {
         let (neighbour, handle) = self
             .neighbours
             .find_or_insert(robot_id, || Neighbour::new(robot_id, cache, gateway_count));
-        neighbour.begin_need(match proximity {
-            Proximity::Near => now,
-            Proximity::Approaching => {
-                now + self
-                    .approach_times
-                    .compute_wait(context.traffic.get_outage_margin())
-            }
-        });
+        neighbour.begin_need(needed_at);
         neighbour.contact = Some(Contact {
             handle,
             proximity,
             opened_at: now,
             is_reported: true,
+            is_paused: false,
         });
         neighbour.schedule_syncs(context, cache, &mut self.extra_syncs);
         Ok(handle)
@@ -299,8 +315,19 @@ impl PeerSet {
         let contact = neighbour
             .contact
             .take_if(|contact| contact.handle == handle)?;
-        neighbour.record_contact_end();
+        if !contact.is_paused {
+            neighbour.record_contact_end();
+        }
         (contact.proximity == Proximity::Near && contact.is_reported).then_some(&neighbour.robot_id)
+    }
+
+    pub(crate) fn pause_contact(&mut self, handle: PeerHandle) {
+        if let Some(neighbour) = self.neighbours.get_mut(handle)
+            && let Some(contact) = &mut neighbour.contact
+            && !core::mem::replace(&mut contact.is_paused, true)
+        {
+            neighbour.record_contact_end();
+        }
     }
 
     /// Sets whether reports list a contact, and returns the peer's ID if that changes for a near one.

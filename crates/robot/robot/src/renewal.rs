@@ -205,6 +205,12 @@ impl RenewalClient {
         self.timeout = self.compute_timeout();
     }
 
+    /// Makes a renewal due at once, unless the robot has had too many of these.
+    pub(crate) fn request_urgent_renewal(&mut self, now: MonotonicTime) {
+        self.schedule.request_urgent_renewal(now);
+        self.timeout = self.compute_timeout();
+    }
+
     /// Notes a reply from any gateway. Returns whether it ends an outage.
     pub(crate) fn record_reply(&mut self, now: MonotonicTime) -> bool {
         let was_in_outage = self.channel.traffic.record_reply();

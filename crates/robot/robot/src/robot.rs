@@ -229,6 +229,7 @@ impl Robot {
         self.renewal
             .poll_timeout()
             .min(self.peers.poll_timeout())
+            .min(self.peers.dispute_timeout)
             .min(self.renewal.channel.poll_session_timeout())
             .min(self.reporter.poll_timeout(&self.view))
     }

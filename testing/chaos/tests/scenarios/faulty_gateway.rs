@@ -52,6 +52,32 @@ fn dead_or_restarted_gateway_delays_no_later_distrust() {
 
 #[test]
 #[ignore = "takes over 10 s"]
+fn gateway_that_fails_during_an_incident_delays_distrust_by_at_most_800_ms() {
+    let withholding = "kind = 'byzantine_gateways', behaviours = ['withhold_notices']";
+    for fault in [
+        "kind = 'kill'",
+        "kind = 'kill', duration_s = 0.2",
+        withholding,
+    ] {
+        let overrides = format!(
+            "duration_s = 9
+             sites = [{{ name = 'a', robot_count = 400, zone_count = 5 }}]
+             decisions.bursts = [{{ at_s = 1, duration_s = 7, count = 120 }}]
+             windows = []
+             faults = [
+               {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+               {{ at_s = 3, gateways = [{{ index = 0 }}], {fault} }},
+             ]"
+        );
+        for report in run_seeds("incident", "network = 'warehouse'", &overrides) {
+            report.assert_at_most("trust_after_submit_p99_ms", 800.0);
+            report.assert_at_most("conservative_percent", 0.0);
+        }
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
 fn withholding_gateway_costs_a_failover() {
     check_behaviour("withhold_pairs", 0.1);
     check_behaviour("withhold_notices", 0.1);

@@ -227,6 +227,17 @@ fn isolated_robots_keep_full_speed() {
 /// In a smaller site, most pairs would have met during the warm-up.
 #[test]
 #[ignore = "takes over 10 s"]
+fn site_that_boots_without_pair_keys_is_rarely_degraded() {
+    for seed in 1..=3 {
+        let overrides = format!("virtual_time = true\nseed = {seed}");
+        let report = crate::harness::Scenario::read_file("field/cold-boot", &overrides)
+            .run_without_violation();
+        report.assert_at_most("windows/boot/degraded_percent", 5.0);
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
 fn cold_keys_meet_their_targets() {
     let conditions = "neighbours.pair_keys = 'cold'\nnetwork.radio.capacity_mbit_s = 12";
     for report in run_seeds("cold-keys", conditions, &resize_site(300)) {

@@ -20,17 +20,6 @@ fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
     }
 }
 
-/// The limit is that of `cold-keys`.
-#[test]
-#[ignore = "takes over 10 s"]
-#[should_panic(expected = "known bug boot-without-pair-keys-slows-robots")]
-fn boot_without_pair_keys_keeps_full_speed() {
-    let report =
-        Scenario::read_file("field/cold-boot", "virtual_time = true").run_without_violation();
-    let limits = [("windows/boot/degraded_percent", 0.5)];
-    assert_targets("boot-without-pair-keys-slows-robots", &report, &limits);
-}
-
 #[test]
 #[ignore = "takes up to a minute"]
 #[should_panic(expected = "known bug failover-overloads-dense-access-point")]

@@ -215,6 +215,8 @@ pub struct ProofSet {
     pub sequence: u32,
     /// Whether the gateway to which the robot sent the sync is its primary.
     pub is_primary: bool,
+    /// Whether its sync has a proof for every contact, so that an omitted one has ended.
+    pub is_complete: bool,
     /// The fields that every proof covers.
     pub stamp: ProofStamp,
     /// The sender's position, which every proof covers too.

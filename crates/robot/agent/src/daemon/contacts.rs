@@ -17,6 +17,10 @@ use crate::protocol::PeerState;
 /// interval between another client's calls, and is below the lifetime of a key proof.
 pub(super) const OMITTED_LIFETIME: Duration = Duration::from_secs(2);
 
+/// How long an omitted contact keeps exchanging key proofs, unless it has returned from a pause before.
+/// Most omitted robots have left, and their proofs would be a quarter of all.
+const PAUSE_DELAY: Duration = Duration::from_millis(250);
+
 /// How long contacts last when the calls stop.
 pub(super) const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
@@ -32,7 +36,7 @@ pub(super) struct ConnectionId(pub(super) u64);
 pub struct ContactTracker {
     /// Sorted by robot ID.
     contacts: Vec<Contact>,
-    /// No contact's `sensed_until` is earlier.
+    /// No contact's `sensed_until` or pause is earlier.
     next_expiry: MonotonicTime,
     updated_at: MonotonicTime,
     pub(super) limit_causes: LimitCauses,
@@ -52,6 +56,17 @@ struct Contact {
     near_until: MonotonicTime,
     /// When the application last named it as near.
     named_at: MonotonicTime,
+    pause: Pause,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pause {
+    /// The latest call has listed the contact.
+    Unplanned,
+    Due(MonotonicTime),
+    Active,
+    /// The contact has resumed, so its omissions are dropouts or the calls of another client.
+    Disabled,
 }
 
 impl ContactTracker {
@@ -68,6 +83,9 @@ impl ContactTracker {
         for contact in &mut self.contacts {
             contact.sensed_until = contact.sensed_until.min(Some(omitted_expiry));
             contact.near_until = contact.near_until.min(omitted_expiry);
+            if contact.pause == Pause::Unplanned && contact.owners.is_empty() {
+                contact.pause = Pause::Due(now + PAUSE_DELAY);
+            }
         }
         let refused_ids: Vec<_> = neighbours
             .filter(|robot_id| !self.try_sense_robot(robot, now, robot_id, Proximity::Near))
@@ -84,7 +102,7 @@ impl ContactTracker {
         for robot_id in approaching.take(APPROACHING_COUNT_MAX) {
             self.try_sense_robot(robot, now, robot_id, Proximity::Approaching);
         }
-        (self.updated_at, self.next_expiry) = (now, self.next_expiry.min(omitted_expiry));
+        (self.updated_at, self.next_expiry) = (now, self.next_expiry.min(now + PAUSE_DELAY));
     }
 
     /// Returns whether a sole caller must repeat [`Self::update_contacts`] with unchanged lists.
@@ -119,6 +137,7 @@ impl ContactTracker {
         robot.set_surroundings_reason(now, self.limit_causes.get_reason(now));
         if self.next_expiry <= now {
             self.end_expired_contacts(robot, now);
+            self.pause_omitted_contacts(robot, now);
         }
     }
 
@@ -165,6 +184,7 @@ impl ContactTracker {
     /// Opens every contact again, with a `robot` that replaces the one that issued the handles.
     pub(super) fn restart_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
         self.contacts.retain_mut(|contact| {
+            contact.pause = Pause::Unplanned;
             let result = robot.open_contact(now, &contact.robot_id, contact.proximity);
             result.map(|handle| contact.handle = handle).is_ok()
         });
@@ -249,6 +269,14 @@ impl ContactTracker {
                     // The core reports a near contact in every interval until it ends.
                     robot.end_contact(contact.handle);
                 }
+                let was_paused = contact.pause == Pause::Active;
+                contact.pause = match contact.pause {
+                    Pause::Unplanned | Pause::Due(_) => Pause::Unplanned,
+                    Pause::Active | Pause::Disabled => Pause::Disabled,
+                };
+                if was_paused {
+                    robot.open_contact(now, robot_id, proximity)?;
+                }
                 if has_departed
                     || (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near)
                 {
@@ -273,9 +301,23 @@ impl ContactTracker {
                     sensed_until: None,
                     near_until: now,
                     named_at: now,
+                    pause: Pause::Unplanned,
                 };
                 self.contacts.insert(index, contact);
                 Ok(&mut self.contacts[index])
+            }
+        }
+    }
+
+    fn pause_omitted_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
+        for contact in &mut self.contacts {
+            match contact.pause {
+                Pause::Due(time) if time <= now => {
+                    robot.pause_contact(contact.handle);
+                    contact.pause = Pause::Active;
+                }
+                Pause::Due(time) => self.next_expiry = self.next_expiry.min(time),
+                _ => {}
             }
         }
     }

@@ -32,6 +32,9 @@ impl PeerSet {
         for neighbour in self.neighbours.iter_mut() {
             if is_dropped(neighbour.get_grant(&self.cache)) {
                 neighbour.push_event(context, PeerEventKind::GrantRemoved);
+                if !change.has_gap && neighbour.has_notice() {
+                    neighbour.confirm_removal(context);
+                }
             } else if !neighbour.needs_grant(&self.cache) {
                 continue;
             }
@@ -220,7 +223,7 @@ impl PeerSet {
         let Some(neighbour) = neighbour else {
             return;
         };
-        neighbour.entry = cache.pin_entry(&grant.robot);
+        (neighbour.entry, neighbour.quiet_until) = (cache.pin_entry(&grant.robot), None);
         // R12: a notice applies only under a grant of an earlier version.
         for mailbox in &mut neighbour.mailboxes {
             mailbox

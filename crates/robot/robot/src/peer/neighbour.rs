@@ -47,6 +47,8 @@ pub(super) struct Contact {
     pub(super) opened_at: MonotonicTime,
     /// Whether contact reports list it while it is near.
     pub(super) is_reported: bool,
+    /// Whether the robot exchanges no proofs for it.
+    pub(super) is_paused: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,6 +80,10 @@ pub(super) struct Neighbour {
     pub(super) needed_at: MonotonicTime,
     /// The peer's proofs up to this time belong to a contact that has ended, and get no reply.
     pub(super) ended_at: MonotonicTime,
+    /// No request leaves before this time, because a notice agrees with the robot's headers.
+    pub(super) quiet_until: Option<MonotonicTime>,
+    /// When a notice last left the peer trusted through another gateway.
+    pub(super) disputed_at: Option<MonotonicTime>,
     pub(super) deferral_count: u8,
     /// When the robot last sent its own proof to its primary gateway.
     pub(super) proof_sent_at: MonotonicTime,
@@ -155,6 +161,8 @@ impl Neighbour {
             entry: cache.pin_entry(robot_id),
             robot_id: robot_id.clone(),
             request: RequestState::READY,
+            quiet_until: None,
+            disputed_at: None,
             deferral_count: 0,
             proof_sent_at: MonotonicTime::ZERO,
             repeats_proof: false,
@@ -169,7 +177,7 @@ impl Neighbour {
 
     /// Returns whether the robot needs the peer's proofs.
     pub(super) fn needs_proofs(&self) -> bool {
-        self.contact.is_some() || self.introduction.is_some()
+        self.contact.is_some_and(|contact| !contact.is_paused) || self.introduction.is_some()
     }
 
     /// Returns whether a scheduled sync at `now` has a proof for the peer.

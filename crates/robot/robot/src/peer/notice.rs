@@ -2,12 +2,16 @@
 //!
 //! A notice cancels only the proofs that its gateway delivered, which that gateway could have withheld
 //! anyway. Likewise, a robot withdraws its own lease only if every gateway claims its removal.
+//!
+//! A second gateway sends the notice too. If the peer then stays trusted, the two *dispute* its grant,
+//! and the robot renews early so that a header decides.
 
 use core::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime};
 
-use super::neighbour::{Notice, RequestState};
+use super::cache::GrantState;
+use super::neighbour::{Neighbour, Notice, RequestState};
 use super::{PeerContext, PeerEventKind, PeerSet};
 use crate::event::Event;
 
@@ -15,6 +19,23 @@ use crate::event::Event;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the notices of a gateway are ignored after a false one.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(600);
+
+/// For this long after a second gateway has confirmed a notice, the robot expects it to confirm the next.
+const INCIDENT_DURATION: Duration = Duration::from_secs(10);
+/// How long it then waits for that before it asks. The second notice leaves 60 ms after the first.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
+/// The time from a dispute to its renewal, in which an overtaken first notice can arrive.
+const DISPUTE_DELAY: Duration = Duration::from_millis(20);
+/// The time between its renewals, while the gateways lack the certificate of the notice's version.
+const DISPUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A revoked robot gets no header. Without a renewal in this time, it believes the notice of a gateway
+/// that has also reported its own removal.
+const DISPUTE_TIMEOUT: Duration = Duration::from_millis(220);
+/// A dispute causes renewals for this long.
+const DISPUTE_DURATION: Duration = Duration::from_millis(500);
+/// The time without requests for a peer whose removal the headers show. If it is reinstated meanwhile,
+/// its own proofs end that time.
+const QUIET_DURATION: Duration = Duration::from_secs(5);
 
 /// The notices of one gateway.
 #[derive(Default)]
@@ -131,6 +152,10 @@ impl PeerSet {
             }
             return;
         }
+        let has_table = self
+            .grant_table
+            .as_ref()
+            .is_some_and(|table| table.get_version().is_some());
         // A notice can overtake the delivery with the peer's first proof.
         let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
         if let Ok(neighbour) =
@@ -142,26 +167,90 @@ impl PeerSet {
                 || source.review_notice(context.now, notice, evidence))
             && context.now >= source.suspended_until
         {
-            let was_trusted = neighbour.get_zones(&self.cache, context.now).is_ok();
+            let now = context.now;
+            let was_trusted = neighbour.get_zones(&self.cache, now).is_ok();
             if was_trusted {
                 neighbour.push_event(context, PeerEventKind::GrantRemoved);
             }
+            let is_confirmation = neighbour.has_notice();
             neighbour.mailboxes[gateway].notice = Some(notice);
             neighbour.retract_proofs(gateway);
-            // As after a timeout, a proof through another gateway then counts as a miss of this one.
-            neighbour.request = if was_trusted && neighbour.proof_deadline <= context.now {
-                RequestState::Pending {
+            let lacks_grant = match neighbour.get_grant(&self.cache) {
+                GrantState::Verified { .. } => false,
+                GrantState::Removed => true,
+                GrantState::Unknown => has_table,
+            };
+            if lacks_grant {
+                neighbour.quiet_until.get_or_insert(now + QUIET_DURATION);
+            }
+            neighbour.request = RequestState::READY;
+            if was_trusted && now < neighbour.proof_deadline {
+                neighbour.disputed_at = Some(now);
+                self.dispute_timeout = self.dispute_timeout.min(now + DISPUTE_DELAY);
+            } else if was_trusted {
+                let is_incident = self
+                    .notice_confirmed_at
+                    .is_some_and(|time| now < time + INCIDENT_DURATION);
+                // As after a timeout, a proof through another gateway then counts as a miss of this one.
+                neighbour.request = RequestState::Pending {
                     gateway,
                     late_gateway: None,
                     timeout_count: 0,
-                    sent_at: context.now,
-                    timeout: context.now,
-                }
-            } else {
-                RequestState::READY
-            };
+                    sent_at: now,
+                    timeout: neighbour
+                        .needed_at
+                        .max(now + CONFIRMATION_DELAY * is_incident.into()),
+                };
+            }
+            if is_confirmation {
+                self.notice_confirmed_at = Some(now);
+            }
             neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
         }
+    }
+
+    /// Returns whether a dispute needs a renewal, and sets the time of the next call.
+    pub(crate) fn review_disputes(&mut self, context: &mut PeerContext<'_>) -> bool {
+        let now = context.now;
+        for neighbour in self.neighbours.iter_mut() {
+            let has_timed_out = |time: &mut MonotonicTime| {
+                *time + DISPUTE_TIMEOUT <= now && self.renewed_at < *time + DISPUTE_RETRY_INTERVAL
+            };
+            let mut sources = neighbour.mailboxes.iter().zip(&self.notice_sources);
+            if sources
+                .any(|(mailbox, source)| mailbox.notice.is_some() && source.own_removal.is_some())
+                && neighbour.disputed_at.take_if(has_timed_out).is_some()
+            {
+                (0..neighbour.mailboxes.len())
+                    .for_each(|gateway| neighbour.retract_proofs(gateway));
+                neighbour.push_event(context, PeerEventKind::GrantRemoved);
+                neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
+            }
+        }
+        let is_open = |neighbour: &&Neighbour| {
+            let mut notices = neighbour
+                .mailboxes
+                .iter()
+                .filter_map(|mailbox| mailbox.notice);
+            neighbour.needs_proofs()
+                && neighbour.get_zones(&self.cache, now).is_ok()
+                && notices.any(|notice| notice.site_version > self.cache.certified_version)
+        };
+        let times = self
+            .neighbours
+            .iter()
+            .filter(is_open)
+            .filter_map(|neighbour| neighbour.disputed_at);
+        let due_at = times
+            .filter(|&time| now < time + DISPUTE_DURATION)
+            .min()
+            .map(|time| time + DISPUTE_DELAY);
+        self.dispute_timeout = match due_at {
+            None => MonotonicTime::MAX,
+            Some(time) if now < time => time,
+            Some(_) => now + DISPUTE_RETRY_INTERVAL,
+        };
+        due_at.is_some_and(|time| time <= now)
     }
 
     /// Discards the notices that a certificate with `issue_time` outdates or refutes.
@@ -191,6 +280,24 @@ impl PeerSet {
                     neighbour.mailboxes[gateway].notice = None;
                 }
             }
+        }
+    }
+}
+
+impl Neighbour {
+    /// Handles a header that removes the peer's grant after a notice.
+    pub(super) fn confirm_removal(&mut self, context: &mut PeerContext<'_>) {
+        let (now, primary) = (context.now, context.traffic.get_primary());
+        self.quiet_until = Some(now + QUIET_DURATION);
+        // The primary gateway has had time for its notice, and has let the peer stay trusted.
+        if self
+            .disputed_at
+            .take()
+            .is_some_and(|time| time + DISPUTE_DELAY <= now)
+            && self.needs_proofs()
+            && now < self.mailboxes[primary].proof_deadline
+        {
+            context.traffic.record_fault(primary);
         }
     }
 }

@@ -275,7 +275,7 @@ impl Neighbour {
         let (mailbox, time) = (&mut self.mailboxes[gateway], proof.stamp.get_time());
         (mailbox.proof_time, mailbox.proof_deadline) = (time, proof.deadline);
         self.proof_deadline = self.proof_deadline.max(proof.deadline);
-        self.unverified_source = None;
+        (self.unverified_source, self.quiet_until) = (None, None);
         if self
             .newest_proof
             .is_none_or(|newest| newest.stamp.get_time() < time)

@@ -149,6 +149,7 @@ impl PeerSet {
             sender,
             sequence: (stamp.get_time().as_micros() / 1000) as u32,
             is_primary: false,
+            is_complete: scope == ProofScope::All,
             stamp: stamp.stamp,
             pose: stamp.pose,
             proofs,

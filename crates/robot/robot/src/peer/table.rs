@@ -90,7 +90,9 @@ impl NeighbourTable {
     pub(super) fn discard_expired(&mut self, now: MonotonicTime, cache: &mut PeerCache) {
         let is_expired = |neighbour: &mut Neighbour| {
             neighbour.expire_introduction(now);
-            !neighbour.needs_proofs() && neighbour.retained_until <= now
+            neighbour.contact.is_none()
+                && !neighbour.needs_proofs()
+                && neighbour.retained_until <= now
         };
         for slot in &mut self.slots {
             if let Some(entry) = slot.take_if(is_expired).and_then(|expired| expired.entry) {

@@ -34,6 +34,7 @@ pub(super) struct Schedule {
     short_lease_backoff: Backoff,
     valid_until: MonotonicTime,
     requested_renewals: TokenBucket,
+    urgent_renewals: TokenBucket,
     advances: TokenBucket,
 }
 
@@ -54,6 +55,7 @@ impl Schedule {
             short_lease_backoff: Backoff::new(POLL_DELAY_INITIAL, interval),
             valid_until: MonotonicTime::ZERO,
             requested_renewals: TokenBucket::default(),
+            urgent_renewals: TokenBucket::default(),
             advances: TokenBucket::default(),
         };
         schedule.plan_sync(now, SYNC_PERIOD_MAX);
@@ -150,6 +152,14 @@ impl Schedule {
         {
             let time = now + channel.sample_delay(RECOVERY_SPREAD);
             self.lease_due_at = self.lease_due_at.min(time);
+        }
+    }
+
+    /// Makes a renewal due at once, at most three times a second after a burst of four.
+    pub(super) fn request_urgent_renewal(&mut self, now: MonotonicTime) {
+        const COST: Duration = Duration::from_millis(333);
+        if now < self.lease_due_at && self.urgent_renewals.try_charge_cost(now, COST, 4 * COST) {
+            self.lease_due_at = now;
         }
     }
 

@@ -69,6 +69,12 @@ impl Robot {
         self.peers.iter_located_peers()
     }
 
+    /// Stops the key proofs of a contact whose robot has probably left, until [`Self::open_contact`]
+    /// resumes them. It keeps its handle, and is trusted while its last proof lasts.
+    pub fn pause_contact(&mut self, handle: PeerHandle) {
+        self.peers.pause_contact(handle);
+    }
+
     /// Stops sending to the peer. Its pair key and grant stay cached.
     pub fn end_contact(&mut self, handle: PeerHandle) {
         if let Some(robot_id) = self.peers.end_contact(handle) {

@@ -45,6 +45,12 @@ pub(super) struct SyncState {
 impl Robot {
     /// Lets the renewal client do its work, and sends all syncs that are due.
     pub(super) fn send_due_syncs(&mut self, now: MonotonicTime) {
+        if self.peers.dispute_timeout <= now
+            && let (peers, mut context) = self.borrow_peers(now)
+            && peers.review_disputes(&mut context)
+        {
+            self.renewal.request_urgent_renewal(now);
+        }
         if self.renewal.poll_timeout() <= now {
             self.peers.discard_expired(now);
             self.renewal.pose_period = self.get_pose_period(now);

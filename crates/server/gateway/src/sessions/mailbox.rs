@@ -21,6 +21,8 @@ const NOTICE_REPEAT_DELAY: Duration = Duration::from_millis(60);
 const AWAIT_DURATION: Duration = Duration::from_secs(1);
 /// How long a sync shows which gateway serves the robot: two periods and a retry.
 const PRIMARY_LIFETIME: Duration = Duration::from_millis(2500);
+/// The datagrams of one sync arrive within this time.
+const SYNC_SPREAD_MAX: Duration = Duration::from_millis(100);
 /// A mailbox with this many items leaves at once, which bounds them.
 const ITEM_COUNT_MAX: usize = 32;
 
@@ -47,6 +49,8 @@ struct Notice {
     peer: RobotId,
     site_version: SiteVersion,
     first_send_time: Option<MonotonicTime>,
+    /// Whether a second push follows the first.
+    is_repeated: bool,
 }
 
 impl Notice {
@@ -55,6 +59,16 @@ impl Notice {
         self.first_send_time
             .is_some_and(|time| time + KEY_PROOF_LIFETIME <= now)
     }
+}
+
+/// How a notice reaches a robot before its next sync.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum NoticePushes {
+    /// Another gateway repeats it, or the robot's contact has ended and rarely resumes.
+    First,
+    /// It repeats the notice of the gateway that delivered the proofs, which may have failed.
+    Second,
+    Twice,
 }
 
 /// The reply to a sync.
@@ -85,6 +99,10 @@ pub(super) struct Mailbox {
     last_sync: Option<(MonotonicTime, RelayTimestamp)>,
     /// How the robot's latest sync for its primary gateway arrived, and until when that counts.
     primary: Option<(Origin, MonotonicTime)>,
+    /// Until when the robot may trust a proof that another primary gateway has delivered.
+    backup_until: MonotonicTime,
+    /// The arrival of the robot's latest complete proof set.
+    pub(super) complete_set_time: MonotonicTime,
     /// Steps of key exchanges, and the notices that answer the robot's items.
     items: Vec<DeliveryItem>,
     notices: Vec<Notice>,
@@ -117,6 +135,9 @@ impl Mailbox {
 
     pub(super) fn record_primary(&mut self, now: MonotonicTime, origin: Origin) {
         self.primary = Some((origin, now + PRIMARY_LIFETIME));
+        if origin == Origin::Forwarded {
+            self.backup_until = now + SYNC_PERIOD_MAX + KEY_PROOF_LIFETIME;
+        }
     }
 
     pub(super) fn get_primary_expiry(&self) -> Option<MonotonicTime> {
@@ -282,28 +303,63 @@ impl Mailbox {
         self.site_version > site_version
     }
 
-    /// Discards the proof of the removed robot with the grant index `peer`, and returns whether the
-    /// robot may trust one that this gateway delivered.
-    pub(super) fn retract_proof(&mut self, now: MonotonicTime, peer: GrantIndex) -> bool {
-        self.links.find_link(peer).is_some_and(|link| {
-            link.proof = None;
-            now < std::mem::take(&mut link.trusted_until)
+    /// Discards the proof of the removed robot with the grant index `peer`. Returns `None` unless the
+    /// robot may trust one of its proofs.
+    pub(super) fn retract_proof(
+        &mut self,
+        now: MonotonicTime,
+        peer: GrantIndex,
+        has_second_gateway: bool,
+    ) -> Option<NoticePushes> {
+        let link = self.links.find_link(peer)?;
+        let has_proof = link.get_proof(now, KEY_PROOF_LIFETIME).is_some();
+        let is_delivered = now < std::mem::take(&mut link.trusted_until);
+        link.proof = None;
+        let has_sent = link.proof_sent_at > MonotonicTime::ZERO;
+        let has_ended = has_sent && link.proof_sent_at + SYNC_SPREAD_MAX < self.complete_set_time;
+        let is_backup = now < self.backup_until;
+        if !(is_delivered || is_backup && has_proof && has_sent && !has_ended) {
+            return None;
+        }
+        Some(match (has_second_gateway && has_sent, is_delivered) {
+            _ if has_ended => NoticePushes::First,
+            (false, _) => NoticePushes::Twice,
+            (true, true) => NoticePushes::First,
+            (true, false) => NoticePushes::Second,
         })
     }
 
-    /// Adds the notice that `peer` has no grant in `site_version`, which is repeated.
+    /// Returns whether another gateway serves the robot, or `None` if it has just left one for this.
+    pub(super) fn has_other_primary(&self, now: MonotonicTime) -> Option<bool> {
+        match self.primary.filter(|(_, expiry)| now < *expiry) {
+            Some((Origin::Direct, _)) if now < self.backup_until => None,
+            primary => Some(matches!(primary, Some((Origin::Forwarded, _)))),
+        }
+    }
+
+    /// Adds the notice that `peer` has no grant in `site_version`.
     pub(super) fn push_notice(
         &mut self,
         now: MonotonicTime,
         peer: &RobotId,
         site_version: SiteVersion,
+        pushes: NoticePushes,
     ) {
         self.notices.push(Notice {
             peer: peer.clone(),
             site_version,
             first_send_time: None,
+            is_repeated: pushes == NoticePushes::Twice,
         });
-        self.advance_deadline(now, Urgency::Immediate);
+        let delay = NOTICE_REPEAT_DELAY * (pushes == NoticePushes::Second).into();
+        self.advance_deadline(now + delay, Urgency::Immediate);
+    }
+
+    /// Pushes the notices that the robot has not acknowledged.
+    pub(super) fn repeat_notices(&mut self, now: MonotonicTime) {
+        if !self.notices.is_empty() {
+            self.advance_deadline(now, Urgency::Immediate);
+        }
     }
 
     /// Counts the proofs and the grants that the reply to the last scheduled sync had.
@@ -359,7 +415,7 @@ impl Mailbox {
 
     /// Returns when the next delivery is due.
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
-        let repeat_time = (self.notices.last())
+        let repeat_time = (self.notices.iter().rfind(|notice| notice.is_repeated))
             .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
             .filter(|&time| time > self.last_send_time);
         let push_time = match self.items.len() {

@@ -244,6 +244,7 @@ impl SessionTable {
             .map(|Reverse((deadline, _))| *deadline);
         deadline
             .into_iter()
+            .chain(queue.notice_reviews.front().map(|(time, _)| *time))
             .chain(self.recovery.poll_timeout(catalog))
             .min()
     }
@@ -251,6 +252,7 @@ impl SessionTable {
     pub(crate) fn send_due_deliveries(&self, context: &mut DeliveryContext) {
         let (now, directory) = (context.now, self.directory.read());
         self.queue_notices(&directory, context);
+        notices::review_notices(&directory, context);
         self.recovery.push_chain_values(&directory, context);
         for _ in 0..DELIVERY_COUNT_MAX {
             let deadlines = &mut context.queue.deadlines;

@@ -4,12 +4,17 @@
 //! recorded their recipients before the notices are queued, or sees that its sender is removed.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use smallvec::SmallVec;
+use qlease_core::MonotonicTime;
 
 use super::directory::SessionDirectory;
+use super::mailbox::NoticePushes;
 use super::{DeliveryContext, Sender, SessionTable};
 use crate::catalog::Catalog;
+
+/// By this time after a notice, the holders that got it only from here have changed to this gateway.
+const REVIEW_DELAY: Duration = Duration::from_millis(220);
 
 impl SessionTable {
     /// Tells `sender` that it has no grant, if that is so.
@@ -47,25 +52,70 @@ impl SessionTable {
             if let Some(log) = directory.find_log(session.grant_index) {
                 log.close();
             }
-            session.mailbox.push_notice(now, robot, *version);
+            session
+                .mailbox
+                .push_notice(now, robot, *version, NoticePushes::Twice);
             session.queue_deadline(context.queue);
             session.removed_path = session.path.or(session.removed_path);
             self.paths.replace_path(&mut session.path, None);
             let links = session.mailbox.links.iter_links();
-            let holder_slots =
-                SmallVec::<[_; 32]>::from_iter(links.filter_map(|(_, link)| link.peer_slot));
+            let holder_slots = Vec::from_iter(links.filter_map(|(_, link)| link.peer_slot));
             let grant_index = session.grant_index;
             drop(session);
-            for slot in holder_slots {
+            let has_second_gateway = has_second_gateway(directory, now, &holder_slots);
+            for &slot in &holder_slots {
                 let Some(mut holder) = directory.lock_slot(slot) else {
                     continue;
                 };
                 directory.apply_arrivals(&mut holder);
-                if holder.mailbox.retract_proof(now, grant_index) {
-                    holder.mailbox.push_notice(now, robot, *version);
+                if let Some(pushes) =
+                    holder
+                        .mailbox
+                        .retract_proof(now, grant_index, has_second_gateway)
+                {
+                    holder.mailbox.push_notice(now, robot, *version, pushes);
                 }
+                holder.queue_deadline(context.queue);
+            }
+            if has_second_gateway {
+                context
+                    .queue
+                    .notice_reviews
+                    .push_back((now + REVIEW_DELAY, holder_slots));
+            }
+        }
+    }
+}
+
+/// Repeats the notices whose holders have since shown that the other gateway has failed.
+pub(super) fn review_notices(directory: &SessionDirectory, context: &mut DeliveryContext) {
+    let now = context.now;
+    while let Some((_, holder_slots)) = context
+        .queue
+        .notice_reviews
+        .pop_front_if(|(time, _)| *time <= now)
+    {
+        if !has_second_gateway(directory, now, &holder_slots) {
+            for mut holder in holder_slots
+                .iter()
+                .filter_map(|&slot| directory.lock_slot(slot))
+            {
+                holder.mailbox.repeat_notices(now);
                 holder.queue_deadline(context.queue);
             }
         }
     }
+}
+
+/// The holders are a sample of the site. Another gateway works if it serves one, and none has left it.
+fn has_second_gateway(
+    directory: &SessionDirectory,
+    now: MonotonicTime,
+    holder_slots: &[u32],
+) -> bool {
+    let holders = holder_slots
+        .iter()
+        .filter_map(|&slot| directory.lock_slot(slot));
+    let counts = holders.map(|holder| holder.mailbox.has_other_primary(now).map(u32::from));
+    counts.sum::<Option<u32>>() > Some(0)
 }

@@ -1,7 +1,7 @@
 //! The state of one robot, and the authentication of its datagrams.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub(crate) struct Sender {
 pub(crate) struct DeliveryQueue {
     /// The deadlines that this thread has set, each with its session's slot. Some may be outdated.
     pub(super) deadlines: BinaryHeap<Reverse<(MonotonicTime, u32)>>,
+    /// The slots of the robots that have got a single notice, oldest first, with the time of its review.
+    pub(super) notice_reviews: VecDeque<(MonotonicTime, Vec<u32>)>,
     buffer: EncodedItems,
 }
 

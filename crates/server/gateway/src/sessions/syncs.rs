@@ -221,6 +221,9 @@ impl SessionTable {
             receipts.collect()
         });
         let mailbox = &mut session.mailbox;
+        if set.is_complete {
+            mailbox.complete_set_time = now;
+        }
         for (item, receipt) in set.proofs.iter().zip(receipts) {
             match receipt {
                 Receipt::Accepted(index, slot) => {

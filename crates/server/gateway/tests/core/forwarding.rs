@@ -44,6 +44,7 @@ impl Site {
         let mut sync = self.0[gateway].create_sync(robot as u32, items);
         let tagged = sync.proofs.as_mut().unwrap();
         (sync.kind, tagged.set.is_primary) = (kind, robot == gateway);
+        tagged.set.is_complete = kind != SyncKind::Extra;
         let other_key = &self.0[1 - gateway].sessions[robot].0;
         tagged.tags = vec![
             [0; 8],
@@ -189,5 +190,30 @@ fn gateway_skips_its_own_address_for_five_seconds() {
             site.send_sync(0, 0, SyncKind::Scheduled, None).is_empty(),
             is_skipped
         );
+    }
+}
+
+#[test]
+fn backup_gateway_sends_a_notice_to_a_robot_whose_contact_has_not_ended() {
+    for has_ended in [false, true] {
+        let mut site = Site::new(true);
+        site.send_proof(0, 0, Refresh);
+        site.send_proof(1, 1, Refresh);
+        site.assert_deliveries(200, [&[], &[]]);
+        let datagram = site.send_sync(1, 1, SyncKind::Scheduled, (!has_ended).then_some(Refresh));
+        site.0[0].send_datagram(9, &datagram);
+        site.assert_deliveries(0, [&[], &["1: Refresh #0"]]);
+        site.0
+            .iter_mut()
+            .for_each(|fleet| fleet.harness.revoke_grants(0..1));
+        let (own, both) = (
+            &["0: Removed 0 v2"][..],
+            &["0: Removed 0 v2", "1: Removed 0 v2"][..],
+        );
+        // No holder shows the primary that another gateway works, so it repeats the notice itself.
+        site.assert_deliveries(59, [own, both]);
+        let expected = if has_ended { own } else { both };
+        site.assert_deliveries(1, [expected; 2]);
+        site.assert_deliveries(1000, [&[], &[]]);
     }
 }

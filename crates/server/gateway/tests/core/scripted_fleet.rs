@@ -142,6 +142,7 @@ impl ScriptedFleet {
             sender: GrantIndex(index),
             sequence: self.sequence,
             is_primary: false,
+            is_complete: false,
             stamp: ProofStamp::default(),
             pose: None,
             proofs: Vec::from_iter(items),

@@ -100,6 +100,7 @@ impl Neighbour {
                 (not_before.max(self.needed_at).max(repair_at), late_gateway)
             }
         };
+        let due_at = due_at.max(self.quiet_until.unwrap_or_default());
         let exchange_gateway = context.traffic.get_exchange_gateway().filter(|&gateway| {
             late_gateway.is_none()
                 && self.get_pair_key(cache).is_none()

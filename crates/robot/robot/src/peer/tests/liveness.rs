@@ -327,3 +327,18 @@ fn robot_that_loses_its_lease_behind_a_queue_only_sends_refreshes() {
         assert_eq!(has_requests, expects_requests);
     }
 }
+
+#[test]
+fn paused_contact_sends_no_proof_and_resumes_with_its_handle() {
+    let mut site = Site::with_trusted_pair(2);
+    let handles = [site.get_handle(0, 1), site.get_handle(1, 0)];
+    (0..2).for_each(|robot| site.robots[robot].pause_contact(handles[robot]));
+    site.sent.clear();
+    site.advance_ms(1750);
+    site.assert_mutual_trust(0, 1);
+    site.advance_ms(5000);
+    assert!(site.sent.is_empty());
+    assert_eq!(site.begin_contact(0, 1), handles[0]);
+    site.advance_ms(20);
+    site.assert_trust(0, 1);
+}

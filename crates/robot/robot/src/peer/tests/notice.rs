@@ -6,6 +6,18 @@ use super::site::{Message, Site};
 use crate::{ConservativeReason, DistrustReason, Event, MotionMode};
 
 impl Site {
+    /// Runs for `duration_ms`, and returns the times at which a dispute needs a renewal of `robot`.
+    fn review_disputes(&mut self, robot: usize, duration_ms: u64) -> Vec<u64> {
+        let times_ms = (0..duration_ms).filter(|_| {
+            let (peers, mut context) = self.robots[robot].borrow_peers(self.now.monotonic);
+            let needs_renewal =
+                peers.dispute_timeout <= context.now && peers.review_disputes(&mut context);
+            self.advance_ms(1);
+            needs_renewal
+        });
+        times_ms.collect()
+    }
+
     fn has_lease(&self, robot: usize) -> bool {
         self.robots[robot]
             .get_motion_mode(self.now.monotonic)
@@ -195,4 +207,59 @@ fn grant_of_a_reinstated_robot_ends_the_notices_of_its_revocation() {
     });
     site.advance_ms(100);
     site.assert_trust(0, 1);
+}
+
+#[test]
+fn notice_of_the_second_gateway_causes_renewals_until_a_header_decides() {
+    let mut site = Site::with_trusted_pair(2);
+    site.revoke_robot(1);
+    site.deliver_notice(1, 0, 1, 0);
+    assert_eq!(site.review_disputes(0, 250), [20, 120, 220]);
+    site.assert_trust(0, 1);
+    site.renew_lease(0);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    assert_eq!(site.review_disputes(0, 1000), []);
+    assert_eq!(site.robots[0].renewal.channel.traffic.get_primary(), 1);
+}
+
+#[test]
+fn false_notice_of_the_second_gateway_ends_no_trust_and_causes_few_renewals() {
+    let mut site = Site::with_trusted_pair(2);
+    site.deliver_notice(1, 0, 1, 1000);
+    assert_eq!(site.review_disputes(0, 2000).len(), 5);
+    site.assert_trust(0, 1);
+    assert_eq!(site.robots[0].renewal.channel.traffic.get_primary(), 0);
+}
+
+#[test]
+fn revoked_robot_believes_one_gateway_unless_it_can_renew() {
+    for is_renewed in [false, true] {
+        let mut site = Site::with_trusted_pair(2);
+        (0..2).for_each(|robot| site.deliver_notice(1, 0, robot, 1));
+        site.review_disputes(0, 150);
+        if is_renewed {
+            site.renew_lease(0);
+        }
+        site.review_disputes(0, 71);
+        assert_eq!(
+            site.check_zone(0, 1, super::site::ZONE).is_trusted(),
+            is_renewed
+        );
+    }
+}
+
+#[test]
+fn notice_that_the_headers_confirm_stops_requests_for_five_seconds() {
+    let mut site = Site::with_trusted_pair(2);
+    site.end_mutual_contact(0, 1);
+    site.revoke_robot(1);
+    site.renew_lease(0);
+    site.sends_notices = [true, false];
+    site.advance_ms(4000);
+    site.sent.clear();
+    site.begin_contact(0, 1);
+    for (duration_ms, expected) in [(4900, false), (200, true)] {
+        site.advance_ms(duration_ms);
+        assert_eq!(site.sent.iter().any(|sent| sent.gateway == 1), expected);
+    }
 }

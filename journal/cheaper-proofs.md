@@ -1,0 +1,45 @@
+# Cheaper proofs and notices
+
+Figures are µs of airtime per robot-second in `tenth-of-radio` on the whole channel, in virtual time with two Byzantine replicas, on seed 1 unless
+stated. A temporary hook in the simulator's radio decoded every datagram for the breakdowns.
+
+## Problem
+
+After the [grant table](grant-table.md), a robot took 804 when steady and 1,171 in the incident.
+
+- Of its 20 proofs a second, five were for contacts that the application had stopped listing.
+- In the incident, notices took 2.1 frames a second, and the requests that caused most of them 0.74. Each new contact with a revoked robot was
+  requested at both gateways, and each notice was confirmed at the second.
+- If a gateway died, its proofs outlived the other's notices (R12), and distrust took 2.0 to 2.4 s at p99.
+
+## Changes
+
+| Change | Steady | Incident | Distrust p99, ms |
+|---|--:|--:|--:|
+| Before | 804 | 1,171 | 334 |
+| Proofs pause 250 ms after a contact's omission | −20 | −16 | |
+| No requests for 5 s for a peer whose notice the headers or the table confirm; the second gateway's notice replaces the confirmation | −5 | −140 | 377 |
+| The second gateway's notice replaces the repetition | 0 | −17 | 352 |
+
+The first row's gain is that of the proofs' bytes in the breakdown. A contact that returns from a pause is never paused again, because its omissions are
+dropouts, or the calls of a second client with another list.
+
+## Distrust when a gateway fails
+
+The gateway that did not deliver a robot's proofs knows them from forwarding, so it sends the notice too. That cancels nothing, but the robot then renews
+at once, and the header ends the trust. Letting that notice cancel the other gateway's proofs would need no renewal, but would let any gateway slow any robot.
+
+| 200 revocations among 700 robots, p99 in ms on seeds 1 to 4 | Killed | Restarted | Withholds notices |
+|---|---|---|---|
+| Before (seeds 1 and 2) | 2,032 to 2,386 | | |
+| Second notice and early renewal (seeds 1 and 2) | 1,802 to 2,392 | | |
+| A robot that is revoked itself believes one gateway | 546 to 702 | 552 to 618 | 1,072 to 1,720 |
+| A gateway repeats its notice unless another works | 518 to 536 | 504 to 544 | 542 to 882 |
+
+The second row was a wrong guess about the tail. It came from holders that were revoked themselves: they get no header, and keep their lease while
+one gateway is silent. In the third, 0.75% of single notices were lost, which is 11% of revocations with 15 holders each. A gateway takes a revoked
+robot's holders as its sample: another gateway works if it is the primary of one of them, and none has just left it.
+It samples again after 220 ms, because the first revocations after a failure precede that evidence.
+
+**No push for ended contacts failed.** It saved 12 more, but a contact that resumed within 3 s trusted its held proof until the next sync, and the p99 was
+918 ms. An extra sync at each resumption shortened that trust to 10 ms, which still counts. Dropping the proof would slow a robot after each sensor dropout.
