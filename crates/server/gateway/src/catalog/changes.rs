@@ -10,6 +10,8 @@ use super::Site;
 pub(crate) struct ChangeVersions {
     /// Earlier changes are unknown.
     snapshot_version: SiteVersion,
+    /// No entry of `versions` is later.
+    last_version: SiteVersion,
     /// By grant index. It is 0 for an index that has not changed since the snapshot.
     versions: Vec<SiteVersion>,
 }
@@ -22,6 +24,7 @@ impl ChangeVersions {
         is_snapshot: bool,
         indexes: impl Iterator<Item = GrantIndex>,
     ) {
+        self.last_version = self.last_version.max(version);
         if is_snapshot {
             self.snapshot_version = version;
             self.versions.clear();
@@ -43,10 +46,9 @@ impl ChangeVersions {
         table_version: SiteVersion,
     ) -> bool {
         table_version.0 > 0
-            && self
-                .versions
-                .get(index.0 as usize)
-                .is_some_and(|&version| version <= table_version)
+            && self.versions.get(index.0 as usize).is_some_and(|version| {
+                self.last_version <= table_version || *version <= table_version
+            })
     }
 
     /// Returns whether a table of `table_version` has the grant at `index`.

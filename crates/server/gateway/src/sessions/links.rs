@@ -105,13 +105,13 @@ impl Link {
 #[derive(Debug, Default)]
 pub(super) struct Links {
     /// Apart from `links`, so that a search reads few cache lines.
-    indexes: SmallVec<[GrantIndex; 28]>,
+    indexes: SmallVec<[GrantIndex; 40]>,
     links: Vec<Link>,
 }
 
 impl Links {
     pub(super) fn find_link(&mut self, peer: GrantIndex) -> Option<&mut Link> {
-        let index = self.indexes.iter().position(|&other| other == peer)?;
+        let index = self.find_position(peer)?;
         Some(&mut self.links[index])
     }
 
@@ -120,7 +120,7 @@ impl Links {
         now: MonotonicTime,
         peer: GrantIndex,
     ) -> &mut Link {
-        if let Some(index) = self.indexes.iter().position(|&other| other == peer) {
+        if let Some(index) = self.find_position(peer) {
             return &mut self.links[index];
         }
         if self.links.len() == self.links.capacity() {
@@ -130,6 +130,15 @@ impl Links {
         self.indexes.push(peer);
         self.links.push(Link::default());
         self.links.last_mut().expect("a link was just added")
+    }
+
+    /// A peer has one entry at most. Without an early exit the loop is vectorized, and mispredicts no branch.
+    fn find_position(&self, peer: GrantIndex) -> Option<usize> {
+        let numbers = self.indexes.iter().enumerate();
+        let number = numbers.fold(0, |number, (index, &other)| {
+            number | ((index as u32 + 1) * u32::from(other == peer))
+        });
+        (number as usize).checked_sub(1)
     }
 
     pub(super) fn prefetch_links(&self) {

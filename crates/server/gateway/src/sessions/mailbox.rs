@@ -192,7 +192,7 @@ impl Mailbox {
     /// Records the robot's own `item` for the robot with the grant index `peer`, and queues what it asks for.
     pub(super) fn record_sent_proof(
         &mut self,
-        now: MonotonicTime,
+        (now, site): (MonotonicTime, &Site),
         (peer, peer_slot): (GrantIndex, Option<u32>),
         item: &ProofItem,
         origin: Origin,
@@ -200,7 +200,11 @@ impl Mailbox {
         let link = self.links.find_or_insert_link(now, peer);
         (link.proof_sent_at, link.peer_slot) = (now, peer_slot.or(link.peer_slot));
         link.needs_id = item.needs_grant || matches!(item.peer, PeerName::Id(_));
-        if !link.needs_id {
+        if !link.needs_id
+            && !site
+                .change_versions
+                .is_probably_in_table(peer, self.table_version)
+        {
             self.known_grants.insert(peer);
         }
         if origin == Origin::Forwarded {

@@ -226,9 +226,12 @@ impl SessionTable {
         }
         for (item, receipt) in set.proofs.iter().zip(receipts) {
             match receipt {
-                Receipt::Accepted(index, slot) => {
-                    mailbox.record_sent_proof(now, (index, slot), item, origin)
-                }
+                Receipt::Accepted(index, slot) => mailbox.record_sent_proof(
+                    (now, &context.catalog.site),
+                    (index, slot),
+                    item,
+                    origin,
+                ),
                 Receipt::Refused(robot, version)
                     if origin == Origin::Direct && !mailbox.is_ahead_of(version) =>
                 {

@@ -128,7 +128,7 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
 
     fn is_grant_held(&self, peer: GrantIndex) -> bool {
         let changes = &self.catalog.site.change_versions;
-        self.known_grants.contains(peer) || changes.is_probably_in_table(peer, self.table_version)
+        changes.is_probably_in_table(peer, self.table_version) || self.known_grants.contains(peer)
     }
 
     fn write_grant(&mut self, peer: GrantIndex, link: &mut Link) {
