@@ -25,9 +25,9 @@ const OVERLOAD_HOLD_DURATION: Duration = Duration::from_millis(500);
 pub(super) enum Priority {
     /// What a robot's next scheduled sync or report repeats.
     Repeatable = 8,
-    /// The scheduled proofs between two renewals, forwarded proofs, and the steps that open a session.
+    /// The scheduled proofs between two renewals, and the steps that open a session.
     Proofs = 16,
-    /// The proofs that come with a renewal, and its inbox.
+    /// The proofs that come with a renewal. Also forwarded ones, without which their senders' inboxes are pushed.
     RenewalProofs = 24,
     /// A renewal, and the objects that it needs. An older one has been repeated.
     Renewal = 100,

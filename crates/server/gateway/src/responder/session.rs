@@ -4,7 +4,7 @@ use qlease_core::MonotonicTime;
 use qlease_core::exposure::ContactReport;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync, SyncKind,
+    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync,
     decode_unverified_request,
 };
 
@@ -59,13 +59,17 @@ impl Responder {
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
         self.overload
             .admit_request(Priority::from_request(&request))?;
+        // The empty set still shows the robot's primary, without which its inbox would be pushed.
         if self
             .overload
             .admit_request(Priority::RenewalProofs)
             .is_err()
-            && let SessionRequest::Sync(sync) = &mut request
+            && let SessionRequest::Sync(Sync {
+                proofs: Some(tagged),
+                ..
+            }) = &mut request
         {
-            (sync.kind, sync.proofs, sync.items) = (SyncKind::Poll, None, Vec::new());
+            (tagged.tags, tagged.set.pose, tagged.set.proofs) = Default::default();
         }
         let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;

@@ -101,7 +101,7 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
-        self.overload.admit_request(Priority::Proofs)?;
+        self.overload.admit_request(Priority::RenewalProofs)?;
         let forwarding = Forwarding::decode(datagram).ok_or(Outcome::Malformed)?;
         let table = &self.status_table;
         if table
