@@ -109,9 +109,9 @@ def test_robot_keeps_zone_names_across_replacement(cluster: Cluster) -> None:
     """Downloads of the zone table stall, as when a whole site starts one at once."""
     (gateway,) = cluster.start_gateways(1)
     agents = start_fleet(cluster, 1)
-    # A session request (0x0101) whose object, after a body type of 0 at byte 32, is the zone table
-    # (0x0301 at byte 53).
-    drop_packets(f"udp dport {gateway.port} @th,64,16 0x0101 @th,320,8 0 @th,488,16 0x0301")
+    # A session request (0x0101) whose object, after a body type of 0 at byte 34, is the zone table
+    # (0x0301 at byte 55).
+    drop_packets(f"udp dport {gateway.port} @th,64,16 0x0101 @th,336,8 0 @th,504,16 0x0301")
     (newcomer,) = cluster.start_agents("newcomer")
     assert_holds(lambda: not newcomer.has_full_speed(), "the zone table's download stalls", 2)
     cluster.replace_replica(0)

@@ -146,6 +146,7 @@ impl Feed {
             | FeedMessage::EpochChange(_)
             | FeedMessage::NextBundle { .. }
             | FeedMessage::Key(_)
+            | FeedMessage::SealedClosing(..)
             | FeedMessage::UnknownSite
             | FeedMessage::Refused(_) => None,
         }
@@ -212,6 +213,7 @@ impl Feed {
             | FeedMessage::EpochChange(_)
             | FeedMessage::NextBundle { .. }
             | FeedMessage::Key(_)
+            | FeedMessage::SealedClosing(..)
                 if behaviours.begin_action(Behaviour::SignStaleState) =>
             {
                 return None;

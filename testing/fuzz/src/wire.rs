@@ -41,6 +41,8 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<(u8, qlease_core::radio::MulticastAttestation)>(input)
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)
+        | check_round_trip::<qlease_core::epoch_preview::EpochPreview>(input)
+        | check_round_trip::<qlease_core::epoch_preview::ClosingKeys>(input)
         | check_round_trip::<(u8, Hello)>(input)
         | check_round_trip::<HandshakeReply>(input)
         | check_round_trip::<Sync>(input)

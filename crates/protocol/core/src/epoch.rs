@@ -33,12 +33,13 @@ impl ClosingStatement {
         }
     }
 
-    /// Signs the statement with the attestation key of the closed epoch.
+    /// Signs the statement with the attestation key of the closed epoch. With an ML-DSA-44 root key the
+    /// result is always the same, so it matches the replica's earlier sealed closing.
     #[cfg(feature = "std")]
     pub fn sign(&self, attestation_key: &crate::SigningKey) -> Closing {
         Closing {
             replica: self.replica,
-            signature: attestation_key.sign(self),
+            signature: attestation_key.sign_deterministically(self),
         }
     }
 }

@@ -66,6 +66,8 @@ pub enum FeedRequest {
     GetEpochChange(Epoch),
     /// Requests one [`FeedMessage::Key`] of the replica's last outlines. A replica that lacks it is silent.
     GetKey(KeyTag),
+    /// Requests the [`FeedMessage::SealedClosing`] of the last forecast. A replica that lacks it is silent.
+    GetSealedClosing,
 }
 
 /// How a replica sends one gateway's feed. The default is everything, on the connection.
@@ -140,6 +142,8 @@ pub enum FeedMessage {
     },
     /// The answer to [`FeedRequest::GetKey`].
     Key(PublicKey),
+    /// The replica's sealed closing for the next bundle with this hash.
+    SealedClosing(Digest, crate::epoch_preview::SealedClosing),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

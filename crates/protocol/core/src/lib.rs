@@ -24,6 +24,7 @@ pub mod digest;
 pub mod directory;
 pub mod discovery;
 pub mod epoch;
+pub mod epoch_preview;
 pub mod error;
 pub mod exposure;
 pub mod feed;

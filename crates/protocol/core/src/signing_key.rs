@@ -107,6 +107,18 @@ impl SigningKey {
         }
         Signature::from_bytes(&bytes)
     }
+
+    /// Does [`Self::sign`], but with the deterministic variant of FIPS 204 if ML-DSA-44 signs
+    /// `statement`. AWS-LC lacks that variant.
+    pub(crate) fn sign_deterministically<S: Statement>(&self, statement: &S) -> Signature {
+        let suite = self.0.public_key.get_suite().select_suite::<S>();
+        if suite != SignatureSuite::MlDsa44 || cfg!(qlease_insecure_signatures) {
+            return self.sign(statement);
+        }
+        let key = ml_dsa::ExpandedSigningKey::<ml_dsa::MlDsa44>::from_seed(self.get_seed().into());
+        let signature = key.sign_deterministic(&statement.to_signed_bytes(), &[]);
+        Signature::from_bytes(&signature.expect("the context is empty").encode())
+    }
 }
 
 impl fmt::Debug for SigningKey {

@@ -115,6 +115,21 @@ impl DiscoveryClient {
     }
 }
 
+/// Downloads a document of `site` from `gateway` without a session, and returns it unverified.
+pub async fn download_document(
+    gateway: SocketAddr,
+    site: SiteId,
+    query: DocumentQuery,
+) -> io::Result<Option<Vec<u8>>> {
+    let local_address = (std::net::Ipv6Addr::UNSPECIFIED, 0).into();
+    let mut client = DiscoveryClient::open(local_address, None).await?;
+    let (query, mut download) = (Query::Document(query), Download::default());
+    Ok(client
+        .ports
+        .download_object(gateway, (site, Epoch(0)), query, &mut download)
+        .await)
+}
+
 impl DiscoveryPorts {
     /// Continues `download` of the object `query`, and returns it unverified.
     pub(crate) async fn download_object(

@@ -10,6 +10,8 @@ use qlease_config::keys::check_private_access;
 use qlease_config::{
     ConfigError, FileAccess, read_file, read_toml, write_file, write_toml, write_trust_bundle,
 };
+use qlease_core::epoch_preview::EpochPreview;
+use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
 use qlease_core::site_policy::CONSERVATIVE_SPEED_RANGE_MM_S;
 use qlease_core::{Digest, GrantTable, RobotId, TrustBundle, codec};
@@ -19,6 +21,7 @@ use zeroize::Zeroizing;
 
 const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
+const EPOCH_PREVIEW_FILE_NAME: &str = "epoch-preview.bin";
 const SITE_MAP_FILE_NAME: &str = "site-map.bin";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
@@ -129,6 +132,15 @@ impl StateDirectory {
     /// Reads the last map, which a lease must still authenticate.
     pub(crate) fn read_site_map(&self) -> Result<Option<SiteMap>, ConfigError> {
         self.read_value(SITE_MAP_FILE_NAME, ENCODED_SITE_MAP_SIZE_MAX, codec::decode)
+    }
+
+    pub(crate) fn read_epoch_preview(&self) -> Result<Option<EpochPreview>, ConfigError> {
+        self.read_value(EPOCH_PREVIEW_FILE_NAME, OBJECT_SIZE_MAX, codec::decode)
+    }
+
+    pub(crate) fn write_epoch_preview(&self, preview: &EpochPreview) -> Result<(), ConfigError> {
+        let path = self.path.join(EPOCH_PREVIEW_FILE_NAME);
+        write_file(&path, &codec::encode(preview), FileAccess::Private)
     }
 
     pub(crate) fn write_site_map(&self, map: &SiteMap) -> Result<(), ConfigError> {

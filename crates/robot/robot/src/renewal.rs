@@ -5,6 +5,7 @@
 //! two renewals that transfer is optional: it takes chain values, but downloads no certificate.
 
 pub(crate) mod clock;
+mod epochs;
 mod multicast;
 mod schedule;
 mod verifier;
@@ -14,6 +15,7 @@ use alloc::vec::Vec;
 use core::net::SocketAddr;
 use core::time::Duration;
 
+use qlease_core::epoch_preview::EpochPreview;
 use qlease_core::lease::compute_deadline;
 use qlease_core::radio::{GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request};
 use qlease_core::session::{REPLY_HOLD_MAX, SYNC_PERIOD_MAX};
@@ -27,6 +29,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::clock::TimeBounds;
 use self::clock::{QuorumClock, UpperBound};
+use self::epochs::is_epoch_query;
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
 use crate::channel::Channel;
@@ -40,6 +43,9 @@ use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
 /// The lifetime of a transfer of time or of an epoch change. An older nonce would cost half of every
 /// lease, and the claim of a newer epoch may be false. Either transfer starts again if still needed.
 const AUXILIARY_TRANSFER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Replaces it once fragments of an epoch change arrive. The robots of one access point need 8 s for
+/// theirs on a tenth of the channel, and none would finish if they started again.
+const EPOCH_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// How far the monotonic clock may drift from the replicas' clocks between two renewals.
 const OFFSET_DRIFT_PER_RENEWAL_US: i128 = 1000;
 
@@ -70,6 +76,9 @@ pub(crate) struct RenewalClient {
     pub(crate) lease_requests: SmallVec<[(usize, Request); 1]>,
     /// Whether the last object was an epoch change.
     is_following_epochs: bool,
+    epoch_preview: Option<Arc<EpochPreview>>,
+    /// Whether the robot has requested closing keys since its last lease.
+    has_tried_preview: bool,
     /// The recent minimum of monotonic arrival time minus signed time. A lease's excess over it
     /// is its staleness, whatever the robot's wall clock says.
     arrival_offset_min_us: Option<i128>,
@@ -98,6 +107,8 @@ impl RenewalClient {
             pending_sync_at: None,
             lease_requests: SmallVec::new(),
             is_following_epochs: false,
+            epoch_preview: None,
+            has_tried_preview: false,
             verifier: LeaseVerifier::new(config, key_hash),
             arrival_offset_min_us: None,
         }
@@ -296,6 +307,11 @@ impl RenewalClient {
             Some(Outcome::Refused(reason)) => {
                 if transfer.is_optional {
                     self.transfers.swap_remove(transfer_index);
+                } else if matches!(transfer.get_query(), Query::ClosingKeys { .. })
+                    && (transfer.has_every_gateway_refused()
+                        || now.monotonic >= transfer.get_start_time() + BACKUP_DELAY)
+                {
+                    self.abandon_closing_keys(now.monotonic);
                 }
                 self.handle_refusal(now.monotonic, reason);
             }
@@ -382,12 +398,8 @@ impl RenewalClient {
             RefusalReason::NoGrant => self.failure_reason = ConservativeReason::NoGrant,
             RefusalReason::UnknownSite => self.failure_reason = ConservativeReason::UnknownSite,
             RefusalReason::OtherCluster => self.failure_reason = ConservativeReason::InvalidReply,
-            RefusalReason::NewerEpoch
-                if !self.has_transfer(|query| *query == Query::EpochChange) =>
-            {
-                self.start_transfer(now, Query::EpochChange);
-            }
-            RefusalReason::NewerEpoch | RefusalReason::Pending => {}
+            RefusalReason::NewerEpoch => self.request_epoch_change(now),
+            RefusalReason::Pending => {}
         }
     }
 
@@ -399,7 +411,7 @@ impl RenewalClient {
         gateway_index: usize,
         object: Object,
     ) -> Result<Option<LeaseChange>, ObjectError> {
-        if self.is_following_epochs && *transfer.get_query() != Query::EpochChange {
+        if self.is_following_epochs && !is_epoch_query(transfer.get_query()) {
             self.is_following_epochs = false;
             self.transfers
                 .retain(|other| *other.get_query() != Query::EpochChange);
@@ -425,16 +437,11 @@ impl RenewalClient {
                 self.measure_staleness(now.monotonic, latest_time - REPLICA_CLOCK_ERROR);
             }
             Query::EpochChange => {
-                self.verifier.apply_epoch_change(&object)?;
-                let bundle = self.verifier.get_bundle();
-                self.channel.epoch = bundle.epoch;
-                outbox.push_event(Event::EpochChanged(Arc::clone(bundle)));
-                // Their queries describe the closed epoch. Both are still due, so they start again.
-                self.transfers.clear();
-                // After two changes in a row more probably follow, so the robot awaits no refusal.
-                if core::mem::replace(&mut self.is_following_epochs, true) {
-                    self.start_transfer(now.monotonic, Query::EpochChange);
-                }
+                let change = codec::decode(&object.bytes, OBJECT_SIZE_MAX)?;
+                self.enter_next_epoch(now.monotonic, outbox, change)?;
+            }
+            &Query::ClosingKeys { missing_mask } => {
+                self.handle_closing_keys(now.monotonic, outbox, missing_mask, &object.bytes);
             }
         }
         Ok(None)
@@ -448,6 +455,7 @@ impl RenewalClient {
         object: Object,
     ) -> Result<LeaseChange, ObjectError> {
         let (lease, site_change) = self.verifier.apply_update(object)?;
+        self.has_tried_preview = false;
         let (certificate, site_version) = (lease.certificate, lease.membership.site_version);
         let grant_version = lease.membership.grant.version;
         let issue_time = certificate.get_issue_time();
@@ -558,8 +566,12 @@ fn is_lease_transfer(transfer: &Transfer) -> bool {
 fn compute_transfer_deadline(transfer: &Transfer) -> MonotonicTime {
     match transfer.get_query() {
         Query::Lease(_) => MonotonicTime::MAX,
-        Query::Time { .. } | Query::EpochChange | Query::Document(_) => {
-            transfer.get_start_time() + AUXILIARY_TRANSFER_TIMEOUT
+        Query::EpochChange if transfer.has_fragments() => {
+            transfer.get_start_time() + EPOCH_DOWNLOAD_TIMEOUT
         }
+        Query::Time { .. }
+        | Query::EpochChange
+        | Query::ClosingKeys { .. }
+        | Query::Document(_) => transfer.get_start_time() + AUXILIARY_TRANSFER_TIMEOUT,
     }
 }

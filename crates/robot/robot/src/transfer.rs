@@ -116,6 +116,10 @@ impl Transfer {
         self.sources.iter().map(Source::get_refusal)
     }
 
+    pub(crate) fn has_every_gateway_refused(&self) -> bool {
+        self.sources.iter().all(Source::has_failed)
+    }
+
     pub(crate) fn has_refusal(&self, reason: RefusalReason) -> bool {
         self.iter_refusals().any(|refusal| refusal == Some(reason))
     }

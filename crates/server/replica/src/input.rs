@@ -70,6 +70,7 @@ pub(crate) enum AttesterInput {
     GetDelta(LinkId, DeltaRequest),
     GetEpochChange(LinkId, Epoch),
     GetKey(LinkId, KeyTag),
+    GetSealedClosing(LinkId),
     GetTime {
         link: LinkId,
         nonce_root: Digest,
@@ -123,6 +124,7 @@ impl Inputs {
                 FeedRequest::GetEpochChange(epoch) => {
                     AttesterInput::GetEpochChange(link, epoch).into()
                 }
+                FeedRequest::GetSealedClosing => AttesterInput::GetSealedClosing(link).into(),
                 FeedRequest::GetKey(tag) => AttesterInput::GetKey(link, tag).into(),
             },
             LinkId::Client(client) => {

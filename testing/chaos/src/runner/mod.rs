@@ -49,6 +49,11 @@ impl Extension for ChaosExtension {
         ChaosFault::list_faults(world).any(|fault| matches!(fault.kind, ChaosKind::Partition(_)))
     }
 
+    fn changes_epoch(&self, world: &World) -> bool {
+        ChaosFault::list_faults(world)
+            .any(|fault| matches!(fault.kind, ChaosKind::RotateKeys {} | ChaosKind::Replace {}))
+    }
+
     fn prepare_cluster(&self, _: &World, cluster: &mut LocalCluster) -> Result<(), ExtensionError> {
         Ok(self
             .controller

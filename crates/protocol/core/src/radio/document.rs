@@ -12,7 +12,7 @@ use crate::Digest;
 /// The most fragments that one request selects.
 const WINDOW_SIZE: usize = 4;
 
-/// An object that is the same for all robots of a site, and does not depend on their epoch.
+/// An object that is the same for all robots of a site.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum DocumentQuery {
     /// The [`SignedDirectory`](crate::directory::SignedDirectory). A gateway of any site serves it.
@@ -24,6 +24,8 @@ pub enum DocumentQuery {
     },
     /// The [`SiteMap`](crate::site_map::SiteMap) with this hash.
     SiteMap(Digest),
+    /// The [`EpochPreview`](crate::epoch_preview::EpochPreview), if it supersedes the one with this tag.
+    EpochPreview(Option<crate::epoch_preview::PreviewTag>),
 }
 
 /// What a reply has changed in a [`Download`].

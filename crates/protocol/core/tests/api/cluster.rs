@@ -122,3 +122,29 @@ fn epoch_change_needs_five_closings_of_the_previous_epoch() {
         })
     );
 }
+
+#[test]
+fn r11_sealed_closings_certify_nothing() {
+    use qlease_core::codec::{decode, encode};
+    use qlease_core::epoch_preview::SealedClosing;
+
+    let cluster = TestCluster::new(1);
+    let change = cluster.clone().advance_epoch();
+    assert_eq!(change, cluster.clone().advance_epoch());
+    for closing in &change.closings {
+        let sealed: qlease_core::Closing =
+            decode(&encode(&SealedClosing::new(closing)), usize::MAX).unwrap();
+        assert!(
+            sealed
+                .verify(&cluster.bundle, change.next_bundle.compute_hash())
+                .is_err()
+        );
+        let pairs = sealed
+            .signature
+            .as_bytes()
+            .iter()
+            .zip(closing.signature.as_bytes());
+        // About one byte in 256 is equal by chance.
+        assert!(pairs.filter(|(sealed, plain)| sealed == plain).count() < 40);
+    }
+}

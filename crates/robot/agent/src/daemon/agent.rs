@@ -11,6 +11,7 @@ use qlease_robot::{DatagramError, Event, Robot, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
 
 use super::contacts::{ConnectionId, ContactTracker};
+use super::epoch_preview::PreviewCache;
 use super::holder::Holder;
 use super::motion::MotionReporter;
 use super::scans::ScanState;
@@ -83,6 +84,7 @@ impl SharedAgent {
                 state,
                 tracker: ContactTracker::default(),
                 zone_names: ZoneNames::new(generate_integer()),
+                epoch_preview: PreviewCache::new(&config.robot_id, generate_integer()),
                 site_map: SiteMapCache::new(generate_integer()),
                 reporter,
                 scans: ScanState::default(),
@@ -285,6 +287,7 @@ pub(super) struct Agent {
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
     pub(super) site_map: SiteMapCache,
+    pub(super) epoch_preview: PreviewCache,
     reporter: MotionReporter,
     /// The last offset that the robot core was given.
     slew_offset_us: i64,
@@ -374,9 +377,28 @@ impl Agent {
             {
                 self.site_map.handle_reply(now.monotonic, message)
             }
+            Ok(message)
+                if self
+                    .epoch_preview
+                    .downloader
+                    .has_request(message.get_request_id()) =>
+            {
+                self.epoch_preview
+                    .handle_reply(now.monotonic, &mut self.robot, message)
+            }
             _ => return self.robot.handle_datagram(now, source, datagram),
         }
         Ok(())
+    }
+
+    pub(super) fn load_epoch_preview(&mut self, directory: &crate::StateDirectory) {
+        match directory.read_epoch_preview() {
+            Ok(Some(preview)) => self.epoch_preview.insert_preview(&mut self.robot, preview),
+            Ok(None) => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot read the epoch preview, so it will be downloaded")
+            }
+        }
     }
 
     /// Does the work that is due, and publishes the resulting state.
@@ -393,7 +415,11 @@ impl Agent {
             .zone_names
             .poll_request(now, &RobotState::new(&self.robot, now));
         let map_request = self.site_map.poll_request(now, &self.robot);
-        for request in zone_request.into_iter().chain(map_request) {
+        let preview_request = self.epoch_preview.poll_request(now, &self.robot);
+        for request in [zone_request, map_request, preview_request]
+            .into_iter()
+            .flatten()
+        {
             self.robot.request_document(
                 request.gateway,
                 request.request_id,
@@ -411,6 +437,7 @@ impl Agent {
             state.motion.valid_until_us,
             self.zone_names.poll_timeout(),
             self.site_map.downloader.poll_timeout(),
+            self.epoch_preview.downloader.poll_timeout(),
         ]);
         let timeout = deadlines
             .filter(|&deadline| deadline > now)

@@ -3,6 +3,7 @@
 mod agent;
 mod contacts;
 mod download;
+mod epoch_preview;
 mod holder;
 mod limit_causes;
 mod motion;
@@ -120,6 +121,7 @@ async fn run_daemon(
             tracing::warn!(%error, "cannot read the site's map, so it will be downloaded")
         }
     }
+    agent.lock().load_epoch_preview(&state);
     let (resolvers, resolver_updates) = mpsc::unbounded_channel();
     let setup_relay = (address.port() != 0).then(|| relay.clone());
     let setup = SetupTask {

@@ -1,4 +1,4 @@
-//! Stores the newest epoch, the pair keys, and the site's grant table, map and conservative speed.
+//! Stores the newest epoch, the preview of the next, the pair keys, and the site's grant table, map and conservative speed.
 //!
 //! After a change of a replica or of the suite, the agent reads no datagram until the new bundle is stored, so
 //! that no restart returns to one that it has stopped trusting (R11). Otherwise a faulty disk delays no renewal.
@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
+use qlease_core::epoch_preview::{EpochPreview, PreviewTag};
 use qlease_core::site_map::SiteMap;
 use qlease_core::{Digest, GrantTable, TrustBundle};
 use qlease_robot::PairKeyRecord;
@@ -46,6 +47,7 @@ struct Snapshot {
     pair_keys: Vec<PairKeyRecord>,
     grant_table: Option<GrantTable>,
     site_map: Option<(Digest, Arc<SiteMap>)>,
+    epoch_preview: Option<(PreviewTag, Arc<EpochPreview>)>,
     policy_speed_mm_s: Option<u16>,
 }
 
@@ -157,6 +159,12 @@ impl StateWriter {
             self.directory.write_site_map(map)?;
             self.stored.site_map = current.site_map;
         }
+        if let Some((tag, preview)) = &current.epoch_preview
+            && self.stored.epoch_preview.as_ref().map(|(tag, _)| tag) != Some(tag)
+        {
+            self.directory.write_epoch_preview(preview)?;
+            self.stored.epoch_preview = current.epoch_preview;
+        }
         if let Some(table) = current.grant_table
             && self.stored.grant_table.as_ref().map(GrantTable::get_root) != Some(table.get_root())
             && self
@@ -177,6 +185,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
     let robot = &agent.robot;
     Snapshot {
         site_map: agent.site_map.held.clone(),
+        epoch_preview: agent.epoch_preview.held.clone(),
         policy_speed_mm_s: agent.policy_speed_mm_s,
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),

@@ -4,12 +4,12 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 
 use qlease_core::radio::{
-    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, Membership, MulticastAttestation,
-    OBJECT_SIZE_MAX, SiteChange, decode_lease_object,
+    AttestationTag, HEADER_COUNT_MAX, LeaseQuery, Membership, MulticastAttestation, SiteChange,
+    decode_lease_object,
 };
 use qlease_core::{
     Attestation, Certificate, CertificateEntry, Digest, EpochChange, Lease, RobotId, SiteHeader,
-    SiteId, SiteVersion, TrustBundle, VerifiedAttestation, VerifiedCertificate, WallTime, codec,
+    SiteId, SiteVersion, TrustBundle, VerifiedAttestation, VerifiedCertificate, WallTime,
 };
 
 use super::multicast::MulticastInbox;
@@ -187,8 +187,7 @@ impl LeaseVerifier {
     }
 
     /// Moves to the next epoch. Attestations of the closed one are never extended again (R11).
-    pub(super) fn apply_epoch_change(&mut self, object: &Object) -> Result<(), ObjectError> {
-        let change: EpochChange = codec::decode(&object.bytes, OBJECT_SIZE_MAX)?;
+    pub(super) fn apply_epoch_change(&mut self, change: EpochChange) -> Result<(), ObjectError> {
         change.verify(&self.bundle)?;
         self.bundle = Arc::new(change.next_bundle);
         self.attestations.clear();

@@ -1,8 +1,10 @@
 //! What the agent needs to download the site's documents.
 
+use alloc::sync::Arc;
 use core::net::SocketAddr;
 
 use qlease_core::SitePolicy;
+use qlease_core::epoch_preview::EpochPreview;
 use qlease_core::radio::Query;
 use qlease_core::radio::{DocumentQuery, Request, Selection};
 use qlease_core::session::SessionRequest;
@@ -13,6 +15,11 @@ impl Robot {
     /// Returns the site's policy in the newest lease, which may have expired.
     pub fn get_site_policy(&self) -> Option<&SitePolicy> {
         self.renewal.get_site_policy()
+    }
+
+    /// Sets the unverified preview of the next key rotation, which then costs about 200 bytes.
+    pub fn set_epoch_preview(&mut self, preview: Arc<EpochPreview>) {
+        self.renewal.set_epoch_preview(preview);
     }
 
     /// Asks `gateway` for fragments of a document, if the robot has a session there. That gives the

@@ -14,6 +14,7 @@ mod liveness;
 mod memory;
 mod poses;
 mod reports;
+mod rotation;
 mod safety;
 mod sessions;
 mod site;

@@ -1,10 +1,11 @@
-//! The directory, the zone table and the map, as robots download them.
+//! The directory, the zone table, the map and the epoch preview, as robots download them.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::BorshSerialize;
 use qlease_core::directory::{GatewayDirectory, SignedDirectory};
+use qlease_core::epoch_preview::{EpochPreview, PreviewTag};
 use qlease_core::radio::{DocumentQuery, ObjectId};
 use qlease_core::site_map::SiteMap;
 use qlease_core::zone_names::ZoneTable;
@@ -16,6 +17,8 @@ pub(crate) enum Document {
     Directory(SignedDirectory),
     ZoneTable(ZoneTable),
     SiteMap(Digest, SiteMap),
+    /// Nothing authenticates its closings. `None` removes it.
+    EpochPreview(Option<EpochPreview>),
 }
 
 #[derive(Debug)]
@@ -43,6 +46,7 @@ pub(crate) struct Documents {
     /// With its zone count.
     zone_table: Option<(usize, EncodedDocument)>,
     site_map: Option<(Digest, EncodedDocument)>,
+    epoch_preview: Option<(PreviewTag, EncodedDocument)>,
     missing_zone_request_count: AtomicU64,
 }
 
@@ -58,6 +62,10 @@ impl Documents {
                     None
                 }
             },
+            DocumentQuery::EpochPreview(held_tag) => {
+                let (tag, preview) = self.epoch_preview.as_ref()?;
+                tag.supersedes(held_tag).then_some(preview)
+            }
             DocumentQuery::SiteMap(hash) => {
                 let (held_hash, map) = self.site_map.as_ref()?;
                 (*held_hash == hash).then_some(map)
@@ -79,6 +87,10 @@ impl Documents {
             }
             Document::ZoneTable(table) => {
                 self.zone_table = Some((table.name_hashes.len(), EncodedDocument::new(&table)))
+            }
+            Document::EpochPreview(preview) => {
+                self.epoch_preview =
+                    preview.map(|preview| (preview.compute_tag(), EncodedDocument::new(&preview)))
             }
             Document::SiteMap(hash, map) => {
                 self.site_map = Some((hash, EncodedDocument::new(&map)))

@@ -189,6 +189,7 @@ impl Catalog {
                 self.closed_offers
                     .extend(self.current_offer.take().map(|offer| (now, offer)));
                 self.time_batches.clear();
+                self.documents.insert_document(Document::EpochPreview(None));
             }
         }
         self.site

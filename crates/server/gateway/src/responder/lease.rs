@@ -109,7 +109,7 @@ pub(super) fn serve_lease(
     }
 
     let object_id = offer.compute_object_id(signers) | held.map_or(0, |_| RELATIVE_OBJECT_FLAG);
-    let mut summary = reply.send_lease_fragments(object_id, object, outbox)?;
+    let mut summary = reply.send_inline_fragments(object_id, object, outbox)?;
     summary.expiry = candidates
         .clone()
         .map(|candidate| candidate.expiry)

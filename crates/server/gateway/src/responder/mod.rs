@@ -291,6 +291,18 @@ impl Responder {
             Query::Document(query) => {
                 documents::serve_document(catalog, *query, reply, outbox).map(|_| None)
             }
+            &Query::ClosingKeys { missing_mask } => {
+                let keys = catalog.epochs.find_closing_keys(request.epoch);
+                let keys = keys
+                    .ok_or(RefusalReason::NotReady)?
+                    .select_closings(missing_mask);
+                reply.send_inline_object(
+                    missing_mask.into(),
+                    &qlease_core::codec::encode(&keys),
+                    outbox,
+                )?;
+                Ok(None)
+            }
             Query::EpochChange => {
                 let change = catalog.epochs.find_change(
                     request.epoch,

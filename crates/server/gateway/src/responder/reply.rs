@@ -34,8 +34,20 @@ impl Reply {
         Ok(())
     }
 
+    /// Does [`Self::send_object`] with [`Self::send_inline_fragments`].
+    pub(super) fn send_inline_object(
+        self,
+        object_id: ObjectId,
+        object: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), RefusalReason> {
+        let summary = self.send_inline_fragments(object_id, object, outbox)?;
+        self.send_message(&GatewayMessage::Summary(summary), outbox);
+        Ok(())
+    }
+
     /// Does [`Self::send_fragments`]. In a session, a short last fragment is in the summary instead.
-    pub(super) fn send_lease_fragments(
+    pub(super) fn send_inline_fragments(
         self,
         object_id: ObjectId,
         object: &[u8],

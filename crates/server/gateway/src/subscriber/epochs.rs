@@ -90,6 +90,7 @@ impl Subscriber {
         }
         (self.catch_up.next_request_time, self.catch_up.is_waiting) = (None, false);
         self.next_bundle = NextBundle::new(&self.bundle);
+        self.preview = None;
         self.choose_outline(now);
         for replica in self.bundle.iter_replica_ids() {
             let feed = &mut self.feeds[usize::from(replica.0)].connection.epoch;

@@ -12,6 +12,7 @@ mod draft;
 mod epochs;
 mod next_bundle;
 mod policy;
+mod preview;
 mod settings;
 mod site_sync;
 mod state;
@@ -139,6 +140,7 @@ pub(crate) struct Subscriber {
     site: SiteId,
     bundle: TrustBundle,
     next_bundle: NextBundle,
+    preview: Option<preview::PreviewAssembly>,
     catch_up: CatchUp,
     /// The last suspension, or the last fresh quorum since then.
     last_quorum_time: MonotonicTime,
@@ -166,6 +168,7 @@ impl Subscriber {
         Self {
             site,
             next_bundle: NextBundle::new(&bundle),
+            preview: None,
             catch_up: CatchUp::default(),
             last_quorum_time: MonotonicTime::ZERO,
             publication_deadline: None,
@@ -334,6 +337,9 @@ impl Subscriber {
             FeedMessage::NextBundle { outline, closing } => {
                 return self.handle_outline(now, replica, outline, closing);
             }
+            FeedMessage::SealedClosing(hash, closing) => {
+                return self.handle_sealed_closing(replica, hash, closing);
+            }
             FeedMessage::Key(key) => return self.handle_key(now, key),
             FeedMessage::CurrentEpoch(epoch) => {
                 feed.connection.epoch.announced = Some(epoch);
@@ -392,6 +398,7 @@ impl Subscriber {
         self.handle_transport_timeout(now);
         self.request_due_delta(now);
         self.request_due_keys(now);
+        self.request_due_sealed_closing(now);
         if self.time_batcher.close_batch(now).is_some() {
             self.schedule_time_requests(now);
         }
@@ -421,6 +428,9 @@ impl Subscriber {
             self.publication_deadline,
             self.catch_up.next_request_time,
             self.next_bundle.poll_timeout(),
+            self.preview
+                .as_ref()
+                .and_then(|preview| preview.poll_timeout()),
         ]
         .into_iter()
         .chain(

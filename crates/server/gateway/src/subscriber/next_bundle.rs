@@ -188,13 +188,17 @@ impl Subscriber {
 
     fn assemble_change(&mut self, now: MonotonicTime) -> Result<(), FeedError> {
         let (next, quorum_size) = (&self.next_bundle, self.bundle.get_quorum_size());
-        let Some((outline, true)) = &next.outline else {
+        let Some((outline, is_closed)) = &next.outline else {
             return Ok(());
         };
         let find_key = |tag: &KeyTag| next.keys.get(tag).cloned();
         let Some(next_bundle) = outline.restore_bundle(&self.bundle, find_key) else {
             return Ok(());
         };
+        if !is_closed {
+            self.start_preview(now, next_bundle);
+            return Ok(());
+        }
         let closings = self
             .feeds
             .iter()

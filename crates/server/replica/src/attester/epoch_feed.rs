@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use qlease_core::epoch_preview::SealedClosing;
 use qlease_core::feed::FeedMessage;
 use qlease_core::feed::outline::{BundleOutline, KeyTag, iter_tagged_keys};
-use qlease_core::{Closing, Epoch, MonotonicTime, PublicKey, TrustBundle};
+use qlease_core::{
+    Closing, ClosingStatement, Digest, Epoch, MonotonicTime, PublicKey, TrustBundle,
+};
 
 use super::Attester;
 use crate::link::{LinkId, encode_frame};
@@ -22,6 +25,8 @@ pub(super) struct EpochFeed {
     forecast_keys: BTreeMap<KeyTag, PublicKey>,
     closing_keys: BTreeMap<KeyTag, PublicKey>,
     forecast_frame: Option<Bytes>,
+    /// The epoch and the hash of that forecast, and its sealed closing once a gateway has asked for it.
+    forecast: Option<(Epoch, Digest, Option<Bytes>)>,
     pub(super) unsent_forecast: Option<TrustBundle>,
     next_forecast_time: MonotonicTime,
 }
@@ -55,6 +60,7 @@ impl Attester {
             .take_if(|_| now >= feed.next_forecast_time)
         {
             feed.next_forecast_time = now + FORECAST_INTERVAL;
+            feed.forecast = Some((bundle.epoch, bundle.compute_hash(), None));
             feed.forecast_keys = iter_tagged_keys(&bundle).collect();
             let frame = self.broadcast_message(&FeedMessage::NextBundle {
                 outline: BundleOutline::new(&bundle),
@@ -69,6 +75,21 @@ impl Attester {
         if let Some(key) = feed.forecast_keys.get(&tag).or(feed.closing_keys.get(&tag)) {
             self.outbox
                 .send_message(link, &FeedMessage::Key(key.clone()));
+        }
+    }
+
+    /// R11: the closing itself does not leave this function, so the epoch stays open.
+    pub(super) fn send_sealed_closing(&mut self, link: LinkId) {
+        if let Some((epoch, hash, frame)) = &mut self.epoch_feed.forecast
+            && let Some(signer) = &self.signer
+            && signer.bundle.epoch.next() == *epoch
+        {
+            let frame = frame.get_or_insert_with(|| {
+                let statement = ClosingStatement::new(&signer.bundle, signer.replica, *hash);
+                let closing = SealedClosing::new(&statement.sign(&signer.attestation_key));
+                encode_frame(&FeedMessage::SealedClosing(*hash, closing))
+            });
+            self.outbox.send_frame([link], frame);
         }
     }
 

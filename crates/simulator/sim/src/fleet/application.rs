@@ -65,6 +65,9 @@ impl Application {
         let mut core = Robot::new(config, key, seed, reading)
             .expect("the settings, gateway count and trust bundle were validated");
         core.enable_grant_table(grant_table);
+        if let Some(preview) = &context.fleet.options.epoch_preview {
+            core.set_epoch_preview(preview.clone());
+        }
         Self {
             booted_at: now,
             verdict_timeout: RunTime::MAX,

@@ -53,6 +53,8 @@ const ROBOTS_PER_THREAD_MIN: usize = 400;
 /// What a fleet needs besides its scenario.
 pub(crate) struct FleetOptions {
     pub(crate) trust_bundle: Arc<TrustBundle>,
+    /// What each robot has stored of the next key rotation.
+    pub(crate) epoch_preview: Option<Arc<qlease_core::epoch_preview::EpochPreview>>,
     /// The gateway addresses of each site.
     pub(crate) gateways: Vec<Vec<SocketAddr>>,
     pub(crate) placement: Placement,
@@ -74,6 +76,7 @@ impl FleetOptions {
     ) -> Self {
         Self {
             trust_bundle: trust_bundle.into(),
+            epoch_preview: None,
             gateways,
             placement: Placement::in_one_process(world),
             periods: Periods::new(world.get_scenario()),

@@ -59,6 +59,11 @@ pub trait Extension: Send + Sync {
         false
     }
 
+    /// Returns whether a fault starts a new epoch, before which the robots need their preview of it.
+    fn changes_epoch(&self, world: &World) -> bool {
+        false
+    }
+
     /// Runs once the cluster's files exist, before any process starts.
     fn prepare_cluster(
         &self,

@@ -68,7 +68,8 @@ pub async fn run_scenario(
         servers::start_servers(&world, &options.program, directory, &*extension).await?;
     let eligibility = Arc::new(Eligibility::new(world.clone()));
     let operator = Operator::prepare(client, world.clone(), eligibility.clone()).await?;
-    let robots = PreparedRobots::new(&world, &cluster, options, &*extension)?;
+    let epoch_preview = servers::download_epoch_preview(&world, &cluster, &*extension).await?;
+    let robots = PreparedRobots::new(&world, &cluster, options, &*extension, epoch_preview)?;
     let clock =
         RunClock::new(SystemTime::now() + robots.get_set_up_time(&world) + world.get_lead_time());
     let context = Arc::new(RunContext {

@@ -54,6 +54,7 @@ impl PreparedRobots {
         cluster: &LocalCluster,
         options: &RunOptions,
         extension: &dyn Extension,
+        epoch_preview: Option<qlease_core::epoch_preview::EpochPreview>,
     ) -> Result<Self, SimError> {
         let (scenario, robot_count) = (world.get_scenario(), world.count_robots() as usize);
         let file_count = (raise_open_file_limit()? as usize).saturating_sub(RESERVED_FILE_COUNT);
@@ -74,6 +75,7 @@ impl PreparedRobots {
             .collect();
         let mut fleet_options =
             FleetOptions::new(world, cluster.get_trust_bundle().clone(), gateways);
+        fleet_options.epoch_preview = epoch_preview.map(Arc::new);
         fleet_options.thread_count = options.thread_count;
         fleet_options
             .watched_robots

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use qlease_client::{Client, ClientOptions};
 use qlease_cluster::{ClusterSpec, LocalCluster, Node};
+use qlease_core::epoch_preview::EpochPreview;
+use qlease_core::radio::{DocumentQuery, OBJECT_SIZE_MAX};
 use qlease_netem::{Node as WanNode, Wan};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -64,6 +66,39 @@ pub(super) async fn start_servers(
     start_nodes(&cluster, gateways).await?;
     cluster.write_operator_config()?;
     Ok((cluster, wan, client))
+}
+
+/// Returns the preview that agents with cached state would have stored, if the scenario can use one.
+pub(super) async fn download_epoch_preview(
+    world: &World,
+    cluster: &LocalCluster,
+    extension: &dyn Extension,
+) -> Result<Option<EpochPreview>, SimError> {
+    const POLL_COUNT_MAX: usize = 100;
+    const POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+
+    let (scenario, mut preview) = (world.get_scenario(), None::<EpochPreview>);
+    if scenario.neighbours.pair_keys != crate::scenario::PairKeys::Cached
+        || !extension.changes_epoch(world)
+    {
+        return Ok(None);
+    }
+    let (gateway, site) = (
+        cluster.get_gateway_addresses(0)[0],
+        qlease_core::SiteId::from_name(&scenario.sites[0].name),
+    );
+    for _ in 0..POLL_COUNT_MAX {
+        let query = DocumentQuery::EpochPreview(preview.as_ref().map(EpochPreview::compute_tag));
+        if let Some(bytes) = qlease_agent::download_document(gateway, site, query).await? {
+            preview = qlease_core::codec::decode(&bytes, OBJECT_SIZE_MAX).ok();
+        }
+        let closing_count = preview.as_ref().map_or(0, |preview| preview.closings.len());
+        if closing_count == usize::from(scenario.cluster.replica_count) {
+            break;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    Ok(preview)
 }
 
 /// Logs the mean rate at which the replicas send to each site in the measured time.

@@ -62,6 +62,10 @@ impl Site {
         };
         site.connect_feeds();
         site.measure_recovery_ms(|_| {});
+        // The gateway downloads the next rotation once, which is no part of a recovery.
+        let preview = qlease_core::radio::DocumentQuery::EpochPreview(None);
+        (0..5000 / STEP_MS).for_each(|_| site.run_step());
+        assert!(site.gateway.find_document(preview).is_some());
         site.sources.clear();
         site.received_size = 0;
         site

@@ -1,0 +1,84 @@
+//! Key rotations with a preview, and on a slow radio (R11).
+
+use std::sync::Arc;
+
+use qlease_core::Epoch;
+use qlease_core::epoch_preview::{EpochPreview, SealedClosing};
+use qlease_core::radio::{GatewayMessage, Query};
+use qlease_fixtures::TestCluster;
+
+use crate::harness::{CHAIN_LENGTH, Harness};
+
+/// The fragments of an ML-DSA certificate, and of an epoch change.
+const CERTIFICATE_COUNT: usize = 11;
+const CHANGE_COUNT: usize = 26;
+
+/// Rotates the keys after `edit_preview`, and returns the fragments that the robot needed.
+fn count_fragments(edit_preview: impl FnOnce(&mut EpochPreview)) -> usize {
+    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+    let change = harness.site.cluster.clone().advance_epoch();
+    let mut preview = EpochPreview {
+        next_bundle: change.next_bundle,
+        closings: change.closings.iter().map(SealedClosing::new).collect(),
+    };
+    edit_preview(&mut preview);
+    harness.robot.set_epoch_preview(Arc::new(preview));
+    harness.site.advance_epoch(harness.now);
+    let trace = harness.run_renewal();
+    assert_eq!(
+        (trace.conservative_ms, trace.renewals[0].epoch),
+        (0, Epoch(1))
+    );
+    assert_eq!(
+        **harness.robot.get_trust_bundle(),
+        harness.site.cluster.bundle
+    );
+    trace.fragment_count
+}
+
+#[test]
+fn preview_reduces_the_change_to_one_fragment() {
+    assert_eq!(count_fragments(|_| {}), 1 + CERTIFICATE_COUNT);
+}
+
+#[test]
+fn robot_downloads_only_the_closings_that_two_replicas_have_falsified() {
+    let false_closings = TestCluster::new(9).advance_epoch().closings;
+    let fragment_count = count_fragments(|preview| {
+        preview.closings[0] = SealedClosing::new(&false_closings[0]);
+        preview.closings.pop();
+    });
+    assert_eq!(fragment_count, 1 + 5 + CERTIFICATE_COUNT);
+}
+
+#[test]
+fn r11_preview_of_another_bundle_is_not_adopted() {
+    let fragment_count = count_fragments(|preview| preview.next_bundle.replicas.swap(0, 1));
+    assert_eq!(fragment_count, 1 + CHANGE_COUNT + CERTIFICATE_COUNT);
+}
+
+#[test]
+fn slow_download_of_a_change_keeps_its_fragments() {
+    let (mut harness, _) = Harness::start(CHAIN_LENGTH);
+    harness.site.advance_epoch(harness.now);
+    // Only one fragment of the change in 60 passes, so that its download takes seconds.
+    let mut fragment_indexes = 0..;
+    harness.intercept_replies(move |_, message| match message {
+        GatewayMessage::Fragment(fragment) if usize::from(fragment.count) == CHANGE_COUNT => {
+            (fragment_indexes.next()? % 60 == 0).then_some(0)
+        }
+        _ => Some(0),
+    });
+    let trace = harness.run_for(50_000);
+    assert!(
+        trace.conservative_ms > 0
+            && trace
+                .requests
+                .iter()
+                .any(|request| request.query == Query::EpochChange)
+    );
+    assert_eq!(
+        trace.renewals.last().map(|renewal| renewal.epoch),
+        Some(Epoch(1))
+    );
+}
