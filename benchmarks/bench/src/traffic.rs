@@ -140,7 +140,7 @@ impl Target {
             sender: self.servers[0].sessions[robot].grant_index,
             sequence,
             is_primary: true,
-            is_complete: true,
+            is_complete: proofs.len() == 2 * PEER_PAIR_COUNT,
             stamp,
             pose: None,
             proofs,

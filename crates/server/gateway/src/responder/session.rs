@@ -14,7 +14,7 @@ use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
-use crate::sessions::{AuthenticationError, DeliveryContext, Sender};
+use crate::sessions::{AuthenticationError, DeliveryContext, Sender, reads_inbox};
 use crate::{AddressPair, Outbox};
 
 impl Responder {
@@ -78,7 +78,10 @@ impl Responder {
             &catalog.site,
             address,
             header,
-            datagram,
+            (
+                datagram,
+                matches!(&request, SessionRequest::Sync(sync) if reads_inbox(sync)),
+            ),
         );
         let sender = result.map_err(|error| {
             if error == AuthenticationError::UnknownSession {

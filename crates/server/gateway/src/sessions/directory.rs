@@ -69,8 +69,9 @@ impl SessionDirectory {
         self.logs.get(index.0 as usize)
     }
 
-    /// Moves the proofs that wait in the log of `session` to its mailbox.
-    pub(super) fn apply_arrivals(&self, session: &mut Session) {
+    /// Brings the mailbox of `session` up to date with its logs.
+    pub(super) fn apply_logs(&self, site: &Site, session: &mut Session) {
+        session.send_log.apply_sends(site, &mut session.mailbox);
         if let Some(log) = self.find_log(session.grant_index) {
             log.apply_arrivals(session);
         }

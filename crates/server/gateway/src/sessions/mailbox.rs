@@ -189,6 +189,25 @@ impl Mailbox {
         self.advance_deadline(now, urgency);
     }
 
+    /// Records that the robot has sent a proof to the robot with the grant index `peer`.
+    pub(super) fn record_recipient(
+        &mut self,
+        (now, site): (MonotonicTime, &Site),
+        (peer, peer_slot): (GrantIndex, Option<u32>),
+        needs_id: bool,
+    ) {
+        let link = self.links.find_or_insert_link(now, peer);
+        (link.proof_sent_at, link.peer_slot) = (now, peer_slot.or(link.peer_slot));
+        link.needs_id = needs_id;
+        if !needs_id
+            && !site
+                .change_versions
+                .is_probably_in_table(peer, self.table_version)
+        {
+            self.known_grants.insert(peer);
+        }
+    }
+
     /// Records the robot's own `item` for the robot with the grant index `peer`, and queues what it asks for.
     pub(super) fn record_sent_proof(
         &mut self,
@@ -197,19 +216,13 @@ impl Mailbox {
         item: &ProofItem,
         origin: Origin,
     ) {
-        let link = self.links.find_or_insert_link(now, peer);
-        (link.proof_sent_at, link.peer_slot) = (now, peer_slot.or(link.peer_slot));
-        link.needs_id = item.needs_grant || matches!(item.peer, PeerName::Id(_));
-        if !link.needs_id
-            && !site
-                .change_versions
-                .is_probably_in_table(peer, self.table_version)
+        let needs_id = item.needs_grant || matches!(item.peer, PeerName::Id(_));
+        self.record_recipient((now, site), (peer, peer_slot), needs_id);
+        if origin == Origin::Forwarded || item.proof.kind == ProofKind::Refresh && !item.needs_grant
         {
-            self.known_grants.insert(peer);
-        }
-        if origin == Origin::Forwarded {
             return;
         }
+        let link = self.links.find_or_insert_link(now, peer);
         let is_retransmission = item.proof.kind == ProofKind::Retransmission;
         let is_request = is_retransmission || item.proof.kind == ProofKind::Request;
         let has_fresh_proof = link.get_proof(now, SYNC_PERIOD_MAX).is_some();

@@ -48,6 +48,7 @@ use self::outages::OutageEstimator;
 use self::recovery::RecoveryPush;
 use self::session::Session;
 pub(crate) use self::session::{AuthenticationError, DeliveryContext, DeliveryQueue, Sender};
+pub(crate) use self::syncs::reads_inbox;
 use crate::catalog::{Catalog, Site};
 use crate::responder::COOKIE_LIFETIME_MAX;
 use crate::{AddressPair, Outbox};
@@ -134,19 +135,22 @@ impl SessionTable {
             .for_each(|id| directory.prefetch_by_id(id));
     }
 
-    /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`.
+    /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`. If its
+    /// request `reads_inbox`, that is prefetched meanwhile.
     pub(crate) fn authenticate_datagram(
         &self,
         now: MonotonicTime,
         site: &Site,
         address: AddressPair,
         header: SessionHeader,
-        datagram: &[u8],
+        (datagram, reads_inbox): (&[u8], bool),
     ) -> Result<Sender, AuthenticationError> {
         let (directory, local_ip) = (self.directory.read(), address.local_ip.or(self.listen_ip));
         let session = directory.lock_by_id(header.session_id);
         let mut session = session.ok_or(AuthenticationError::UnknownSession)?;
-        directory.prefetch_inbox(&session);
+        if reads_inbox {
+            directory.prefetch_inbox(&session);
+        }
         session.authenticate_datagram(now, site, (address, local_ip), header, datagram)
     }
 
@@ -266,6 +270,8 @@ impl SessionTable {
                 && session.queued_deadline == deadline
             {
                 session.queued_deadline = MonotonicTime::MAX;
+                directory.prefetch_inbox(&session);
+                directory.apply_logs(&context.catalog.site, &mut session);
                 let is_due =
                     |deadline: Option<MonotonicTime>| deadline.is_some_and(|time| time <= now);
                 let mailbox = &mut session.mailbox;

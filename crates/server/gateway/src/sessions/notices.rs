@@ -58,6 +58,7 @@ impl SessionTable {
             session.queue_deadline(context.queue);
             session.removed_path = session.path.or(session.removed_path);
             self.paths.replace_path(&mut session.path, None);
+            directory.apply_logs(&context.catalog.site, &mut session);
             let links = session.mailbox.links.iter_links();
             let holder_slots = Vec::from_iter(links.filter_map(|(_, link)| link.peer_slot));
             let grant_index = session.grant_index;
@@ -67,7 +68,7 @@ impl SessionTable {
                 let Some(mut holder) = directory.lock_slot(slot) else {
                     continue;
                 };
-                directory.apply_arrivals(&mut holder);
+                directory.apply_logs(&context.catalog.site, &mut holder);
                 if let Some(pushes) =
                     holder
                         .mailbox

@@ -11,6 +11,7 @@ use qlease_core::status::Report;
 use qlease_core::{Digest, Grant, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use super::alignment::SendTimeFilter;
+use super::arrivals::SendLog;
 use super::clones::CloneDetector;
 use super::introductions::Path;
 use super::mailbox::{Mailbox, PendingReply};
@@ -100,6 +101,7 @@ pub(super) struct Session {
     /// The rate limits for proofs by route index, and then that for forwarded ones.
     budgets: [TokenBucket; ROUTE_COUNT_MAX + 1],
     pub(super) mailbox: Mailbox,
+    pub(super) send_log: SendLog,
     /// The earliest entry for this session in any [`DeliveryQueue`].
     pub(super) queued_deadline: MonotonicTime,
     /// When the robot's latest sync for its primary gateway arrived here, directly or forwarded.
@@ -142,6 +144,7 @@ impl Session {
             addressed_directly_until: MonotonicTime::ZERO,
             budgets: Default::default(),
             mailbox: Mailbox::default(),
+            send_log: SendLog::default(),
             queued_deadline: MonotonicTime::MAX,
             last_sync_time: MonotonicTime::ZERO,
             next_outage_time: MonotonicTime::ZERO,

@@ -70,7 +70,10 @@ impl SessionTable {
         if !is_within_limit && lease_answer.is_none() {
             return false;
         }
-        directory.apply_arrivals(&mut session);
+        let reads_inbox = reads_inbox(&sync);
+        if reads_inbox {
+            directory.apply_logs(&context.catalog.site, &mut session);
+        }
         session.report = sync.report.map(|report| (now, report)).or(session.report);
         if let Some(answer) = &lease_answer {
             let is_refused = matches!(answer, DeliveryItem::Refusal(_));
@@ -111,7 +114,7 @@ impl SessionTable {
         }
         if let Some(log) = directory
             .find_log(session.grant_index)
-            .filter(|_| sender.removal_version.is_none())
+            .filter(|_| reads_inbox && sender.removal_version.is_none())
         {
             log.reopen(now, &mut session, Origin::Direct);
         }
@@ -132,7 +135,9 @@ impl SessionTable {
         let Peer::Present(mut session) = directory.lock_peer(&context.catalog.site, &name) else {
             return false;
         };
-        directory.prefetch_inbox(&session);
+        if set.pose.is_some() {
+            directory.prefetch_inbox(&session);
+        }
         if !(session.key.verify_forwarded(bytes)
             && session.forwarded_sets.admit_sequence(now, set.sequence)
             && session.try_charge_cost(now, None, ITEM_COST + compute_set_cost(&set)))
@@ -175,7 +180,7 @@ impl SessionTable {
                 PeerName::Index(index) if index != sender.0 => Some((
                     index,
                     directory.find_log(index)?,
-                    Arrival::new(now, sender, set, item),
+                    Arrival::new(now, sender, set, &item.proof),
                 )),
                 _ => None,
             };
@@ -220,12 +225,17 @@ impl SessionTable {
             });
             receipts.collect()
         });
-        let mailbox = &mut session.mailbox;
+        let Session {
+            mailbox, send_log, ..
+        } = &mut **session;
+        let is_backup = origin == Origin::Forwarded && mailbox.has_other_primary(now) == Some(true);
         if set.is_complete {
             mailbox.complete_set_time = now;
         }
         for (item, receipt) in set.proofs.iter().zip(receipts) {
             match receipt {
+                Receipt::Accepted(_, Some(slot))
+                    if is_backup && send_log.try_append(now, item, slot) => {}
                 Receipt::Accepted(index, slot) => mailbox.record_sent_proof(
                     (now, &context.catalog.site),
                     (index, slot),
@@ -306,6 +316,14 @@ impl SessionTable {
             self.outages.record_sync();
         }
     }
+}
+
+/// Returns false for a sync that only keeps its session, as at a robot's backup gateway.
+pub(crate) fn reads_inbox(sync: &Sync) -> bool {
+    sync.kind != SyncKind::Extra
+        || sync.lease.is_some()
+        || sync.proofs.is_some()
+        || !sync.items.is_empty()
 }
 
 /// Handles an item of `session`, which it unlocks meanwhile.

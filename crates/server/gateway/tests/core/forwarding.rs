@@ -217,3 +217,33 @@ fn backup_gateway_sends_a_notice_to_a_robot_whose_contact_has_not_ended() {
         site.assert_deliveries(1000, [&[], &[]]);
     }
 }
+
+#[test]
+fn backup_gateway_serves_the_newest_proof_and_a_notice_after_its_logs_have_wrapped() {
+    for is_revoked in [false, true] {
+        let mut site = Site::new(true);
+        for round in 0..200 {
+            for robot in 0..2 {
+                let proof = if round == 199 { Answer } else { Refresh };
+                let datagram = site.send_sync(robot, robot, SyncKind::Scheduled, Some(proof));
+                site.0[1 - robot].send_datagram(9, &datagram);
+            }
+            site.0
+                .iter_mut()
+                .for_each(|fleet| drop(fleet.take_deliveries(50)));
+        }
+        if is_revoked {
+            site.0[0].harness.revoke_grants(1..2);
+            let deliveries = site.0[0].take_deliveries(0);
+            assert!(
+                deliveries
+                    .iter()
+                    .map(|(recipient, _)| *recipient)
+                    .eq([0, 1])
+            );
+        } else {
+            site.send_sync(1, 0, SyncKind::Retry { delay_ms: 30 }, None);
+            site.assert_deliveries(0, [&["1: Answer #0"], &[]]);
+        }
+    }
+}
