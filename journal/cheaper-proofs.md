@@ -43,3 +43,17 @@ It samples again after 220 ms, because the first revocations after a failure pre
 
 **No push for ended contacts failed.** It saved 12 more, but a contact that resumed within 3 s trusted its held proof until the next sync, and the p99 was
 918 ms. An extra sync at each resumption shortened that trust to 10 ms, which still counts. Dropping the proof would slow a robot after each sensor dropout.
+
+## Short notice
+
+| Change | Case | Before | After |
+|---|---|--:|--:|
+| A new contact's first proof joins any sync and any push | 1 s of notice, half never near; seeds 1 and 2 | 1,461; 1,519 | 1,098; 1,156 |
+| A peer that turns back gives no sample of the notice time, and a grant is not requested while no later header can prove it | Steady | 715; 806 | 671; 755 |
+| Three extra syncs or pushes may follow each other without the spacing | No notice: limited time on the whole channel, % | 4.05; 4.11 | 3.61; 3.64 |
+| | The same on a quarter of it | 4.78; 4.88 | 4.10; 4.26 |
+
+One short sample had made the next eight contacts request at once. Asking for a grant of a later version had repeated four frames every 80 ms until the renewal.
+
+**An unannounced contact cannot be much faster.** Whichever robot senses the other first waits for four radio hops, of 4 ms on average. At 1.25 such contacts
+a second, that is 2.0% of the time. The 2 ms iterations of these runs add about 0.6, and lost frames and roaming gaps about 0.4.

@@ -24,8 +24,8 @@ pub use self::forwarding::{Forwarding, ForwardingBuffer};
 pub use self::handshake::{HandshakeReply, Hello, Welcome};
 pub use self::proof::{DeliveredProof, KeyProof, PeerName, ProofItem, ProofKind, ProofStamp};
 pub use self::sync::{
-    ExchangeMessage, ForwardingTag, LeaseRequest, POSE_PERIOD_DEFAULT, ProofSet, REPLY_HOLD_MAX,
-    RelayTimestamp, SYNC_PERIOD_MAX, Sync, SyncItem, SyncKind, TaggedProofSet,
+    ExchangeMessage, ForwardingTag, FramePacer, LeaseRequest, POSE_PERIOD_DEFAULT, ProofSet,
+    REPLY_HOLD_MAX, RelayTimestamp, SYNC_PERIOD_MAX, Sync, SyncItem, SyncKind, TaggedProofSet,
     divide_renewal_interval,
 };
 pub use self::table::{TableCursor, TablePart, TableReply, TableRequest};

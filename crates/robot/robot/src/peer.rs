@@ -280,8 +280,10 @@ impl PeerSet {
             let has_arrived =
                 (contact.proximity, proximity) == (Proximity::Approaching, Proximity::Near);
             if has_arrived {
-                self.approach_times
-                    .record_approach(now.saturating_duration_since(contact.opened_at));
+                if let Some(time) = contact.announced_at {
+                    self.approach_times
+                        .record_approach(now.saturating_duration_since(time));
+                }
                 contact.proximity = proximity;
             }
             if core::mem::take(&mut contact.is_paused) || has_arrived {
@@ -301,7 +303,7 @@ impl PeerSet {
         neighbour.contact = Some(Contact {
             handle,
             proximity,
-            opened_at: now,
+            announced_at: (neighbour.proof_sent_at + KEY_PROOF_LIFETIME <= now).then_some(now),
             is_reported: true,
             is_paused: false,
         });

@@ -11,7 +11,7 @@
 //! 2. *Pushes* a proof, in a delivery that no sync asked for, in three cases. Its recipient awaits it
 //!    (4). Or it is a retransmission that came directly. Or it is a request, this gateway is the
 //!    recipient's primary, and the recipient has sent the requester no proof in the last period.
-//!    Pushes keep the recipient's `spacing_ms`, and have no other proofs.
+//!    Pushes keep the recipient's `spacing_ms` on average, and also have the first proofs of its contacts.
 //!
 //! Only the gateway that gets it directly also:
 //!
@@ -42,6 +42,7 @@ use super::compact::{
 use super::proof::{ProofItem, ProofStamp};
 use crate::pose::StampedPose;
 use crate::radio::{AttestationTag, Cookie, LeaseQuery, Query, Request, Selection};
+use crate::rate_limit::TokenBucket;
 use crate::status::Report;
 use crate::{Epoch, GrantIndex, MonotonicTime, RobotId, SiteId, SiteVersion, WallTime};
 
@@ -68,7 +69,7 @@ pub struct Sync {
     pub kind: SyncKind,
     /// The send time, for [`Delivery::echo`](super::Delivery::echo).
     pub timestamp: RelayTimestamp,
-    /// The shortest interval between pushes of key proofs.
+    /// The shortest average interval between pushes of key proofs.
     pub spacing_ms: u16,
     /// The robot's certified version, under which the gateway proves grants, or 0 without one.
     #[borsh(serialize_with = "write_version", deserialize_with = "read_version")]
@@ -257,5 +258,25 @@ impl RelayTimestamp {
         Some(Duration::from_micros(
             u64::try_from(unit_count).ok()? * Self::UNIT_US,
         ))
+    }
+}
+
+/// Keeps a robot's extra syncs, or the pushes to it, one spacing apart on average.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FramePacer(TokenBucket);
+
+impl FramePacer {
+    /// The frames that may follow another at once. A new contact then rarely waits for an unrelated one.
+    const BURST_COUNT: u32 = 2;
+
+    /// Records a frame, and returns the earliest time of the next. That is at most `spacing` later.
+    pub fn record_frame(&mut self, now: MonotonicTime, spacing: Duration) -> MonotonicTime {
+        let capacity = spacing * Self::BURST_COUNT;
+        if self.0.get_ready_time(capacity) > now {
+            self.0 = TokenBucket::default();
+            self.0.charge_cost(now, capacity);
+        }
+        self.0.charge_cost(now, spacing);
+        self.0.get_ready_time(capacity)
     }
 }

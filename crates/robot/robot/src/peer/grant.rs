@@ -3,14 +3,14 @@
 use alloc::vec::Vec;
 
 use qlease_core::radio::Membership;
-use qlease_core::session::{TableReply, TableRequest};
+use qlease_core::session::{SYNC_PERIOD_MAX, TableReply, TableRequest};
 use qlease_core::{GrantIndex, GrantTable, RobotId, SiteVersion};
 
 use super::cache::{GrantState, KeyState};
 use super::grant_table::{InvalidTable, TableFollower};
 use super::neighbour::{Neighbour, RequestState};
 use super::{PeerContext, PeerEventKind, PeerSet};
-use crate::view::CertifiedChange;
+use crate::view::{CertifiedChange, MembershipError};
 
 impl PeerSet {
     /// Drops the cached grants that do not carry over to the newly certified version.
@@ -158,13 +158,35 @@ impl PeerSet {
         gateway: Option<usize>,
         membership: Membership,
     ) {
-        if self.get_proven_version(&membership.grant.robot) < Some(membership.site_version)
-            && context.view.check_membership(&membership).is_ok()
-        {
-            self.grant_table
-                .iter_mut()
-                .for_each(TableFollower::record_path);
-            self.cache_grant(context, gateway, membership);
+        let robot_id = &membership.grant.robot;
+        if self.get_proven_version(robot_id) >= Some(membership.site_version) {
+            return;
+        }
+        match context.view.check_membership(&membership) {
+            Ok(()) => {
+                self.grant_table
+                    .iter_mut()
+                    .for_each(TableFollower::record_path);
+                self.cache_grant(context, gateway, membership);
+            }
+            // A second gateway has only a later grant, so requests are useless until the next header.
+            Err(MembershipError::VersionTooNew) => {
+                if let Some(neighbour) = self.neighbours.find_neighbour_mut(robot_id)
+                    && matches!(
+                        neighbour.request,
+                        RequestState::Pending {
+                            timeout_count: 1..,
+                            ..
+                        }
+                    )
+                    && neighbour.get_pair_key(&self.cache).is_some()
+                    && neighbour.get_grant(&self.cache).get_index().is_none()
+                {
+                    let not_before = context.now + SYNC_PERIOD_MAX;
+                    neighbour.request = RequestState::Idle { not_before };
+                }
+            }
+            Err(_) => {}
         }
     }
 

@@ -27,9 +27,6 @@ use crate::verdict::{DistrustReason, PeerEvent, PeerEventKind, PeerHandle};
 
 /// Two robots notice the end of their contact at most this far apart.
 const CONTACT_END_SKEW: Duration = Duration::from_millis(200);
-/// A peer that announces a version byte up to this far below the cached one may have yet to renew.
-/// Label changes advance versions too, so its grant can also be almost 256 versions later.
-const GRANT_VERSION_LAG_MAX: u8 = 16;
 
 /// How close the robot of a contact is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,7 +41,8 @@ pub enum Proximity {
 pub(super) struct Contact {
     pub(super) handle: PeerHandle,
     pub(super) proximity: Proximity,
-    pub(super) opened_at: MonotonicTime,
+    /// When an approach began. A peer that has just had a contact has turned back, which shows no notice time.
+    pub(super) announced_at: Option<MonotonicTime>,
     /// Whether contact reports list it while it is near.
     pub(super) is_reported: bool,
     /// Whether the robot exchanges no proofs for it.
@@ -279,10 +277,11 @@ impl Neighbour {
         else {
             return true;
         };
-        self.newest_proof.is_some_and(|proof| {
-            let lag = version_byte.wrapping_sub(proof.stamp.stamp.grant_version_byte);
-            lag > GRANT_VERSION_LAG_MAX || lag > 0 && *proven_in < cache.certified_version
-        })
+        // No gateway can prove a later grant until the robot has a later header.
+        *proven_in < cache.certified_version
+            && self
+                .newest_proof
+                .is_some_and(|proof| proof.stamp.stamp.grant_version_byte != *version_byte)
     }
 
     pub(super) fn has_notice(&self) -> bool {

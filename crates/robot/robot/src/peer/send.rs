@@ -2,7 +2,9 @@
 
 use alloc::vec::Vec;
 
-use qlease_core::session::{PeerName, ProofItem, ProofKind, ProofSet, SyncItem};
+use qlease_core::session::{
+    FramePacer, PeerName, ProofItem, ProofKind, ProofSet, SYNC_PERIOD_MAX, SyncItem,
+};
 use qlease_core::{GrantIndex, MonotonicTime};
 
 use super::cache::PeerCache;
@@ -37,6 +39,7 @@ pub(super) struct ExtraSync {
     due_at: MonotonicTime,
     /// The end of the spacing after the previous sync.
     not_before: MonotonicTime,
+    pacer: FramePacer,
     items: Vec<SyncItem>,
     /// Bounds the traffic that the gateway's introductions can cause.
     pub(super) introduction_limit: qlease_core::rate_limit::TokenBucket,
@@ -137,7 +140,9 @@ impl PeerSet {
             self.own_grant.version as u8,
             self.pose_clock.stamp_pose(now),
         );
-        self.extra_syncs[gateway].not_before = now + context.traffic.compute_sync_spacing(gateway);
+        self.extra_syncs[gateway].not_before = self.extra_syncs[gateway]
+            .pacer
+            .record_frame(now, context.traffic.compute_sync_spacing(gateway));
         let proofs = self.create_proofs(context, gateway, scope, &stamp, &mut items);
         if scope == ProofScope::All {
             items.extend(
@@ -223,7 +228,10 @@ impl PeerSet {
             } else if answer.is_some() {
                 Some(ProofKind::Answer)
             } else {
+                // A new contact's first proof shares any frame, so that it rarely needs its own.
                 let is_due = neighbour.repeats_proof
+                    || neighbour.needs_proofs()
+                        && neighbour.proof_sent_at + 2 * SYNC_PERIOD_MAX <= now
                     || scope == ProofScope::All && neighbour.gets_refreshes(now);
                 (is_due && is_usable && pair_key.is_some()).then_some(ProofKind::Refresh)
             };

@@ -5,8 +5,8 @@ mod delivery;
 use std::time::Duration;
 
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX, RelayTimestamp,
-    SYNC_PERIOD_MAX, Sync, TableRequest,
+    DeliveryItem, ExchangeMessage, FramePacer, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX,
+    RelayTimestamp, SYNC_PERIOD_MAX, Sync, TableRequest,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
@@ -114,6 +114,8 @@ pub(super) struct Mailbox {
     /// The number of links whose pose `held_reply` waits for.
     missing_pose_count: u32,
     last_send_time: MonotonicTime,
+    pacer: FramePacer,
+    next_push_time: MonotonicTime,
 }
 
 impl Mailbox {
@@ -466,7 +468,7 @@ impl Mailbox {
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {
         let deadline = match urgency {
             Urgency::Immediate => now,
-            Urgency::Spaced => now.max(self.last_send_time + self.spacing),
+            Urgency::Spaced => now.max(self.next_push_time),
             Urgency::Held => now + PUSH_DELAY_MAX,
         };
         self.push_deadline = Some(

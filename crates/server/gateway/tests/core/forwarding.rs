@@ -211,7 +211,7 @@ fn backup_gateway_sends_a_notice_to_a_robot_whose_contact_has_not_ended() {
             &["0: Removed 0 v2", "1: Removed 0 v2"][..],
         );
         // No holder shows the primary that another gateway works, so it repeats the notice itself.
-        site.assert_deliveries(59, [own, both]);
+        site.assert_deliveries(59, [&["0: Refresh #1, Removed 0 v2"], both]);
         let expected = if has_ended { own } else { both };
         site.assert_deliveries(1, [expected; 2]);
         site.assert_deliveries(1000, [&[], &[]]);

@@ -113,16 +113,21 @@ fn request_is_answered_from_the_inbox_and_only_a_retransmission_repeats_that() {
 }
 
 #[test]
-fn pushes_keep_the_recipients_spacing_and_key_exchanges_do_not() {
-    let mut fleet = ScriptedFleet::with_primary(3);
+fn pushes_after_a_burst_of_three_keep_the_recipients_spacing_and_key_exchanges_do_not() {
+    let mut fleet = ScriptedFleet::with_primary(6);
     fleet.template.spacing_ms = 100;
     fleet.send_items(0, []);
     fleet.assert_deliveries(100, &[]);
-    fleet.send_proof(1, 0, Request);
-    fleet.assert_deliveries(0, &["0: Grant 1 v1, Request 1"]);
-    fleet.send_proof(2, 0, Request);
-    fleet.assert_deliveries(99, &[]);
-    fleet.assert_deliveries(1, &["0: Grant 2 v1, Request 2"]);
+    for (sender, delay_ms) in [(1, 0), (2, 0), (3, 0), (4, 100), (5, 100)] {
+        fleet.send_proof(sender, 0, Request);
+        if delay_ms > 0 {
+            fleet.assert_deliveries(delay_ms - 1, &[]);
+        }
+        fleet.assert_deliveries(
+            delay_ms.min(1),
+            &[&format!("0: Grant {sender} v1, Request {sender}")],
+        );
+    }
     send_exchange(&mut fleet, 1, 0, ExchangeMessage::Request);
     fleet.assert_deliveries(0, &["0: Exchange 1"]);
 }
@@ -321,4 +326,18 @@ fn end_of_a_stall_pushes_chain_values_once_to_the_robots_that_were_refused() {
     fleet.assert_deliveries(49, &[]);
     fleet.assert_deliveries(1, &["1: ChainValues v1 [0, 1, 2, 3, 4, 5, 6]"]);
     fleet.assert_deliveries(2000, &[]);
+}
+
+#[test]
+fn push_has_the_first_proofs_of_contacts_and_the_next_reply_repeats_them() {
+    let mut fleet = ScriptedFleet::with_primary(5);
+    fleet.send_proof(0, 1, Refresh);
+    fleet.send_proof(1, 0, Refresh);
+    fleet.send_proof(2, 0, Refresh);
+    fleet.send_proof(3, 0, Request);
+    fleet.assert_deliveries(0, &["0: Grant 3 v1, Refresh #1, Request 3"]);
+    fleet.send_proof(4, 0, Request);
+    fleet.assert_deliveries(0, &["0: Grant 4 v1, Request 4"]);
+    fleet.send_kind(0, SyncKind::Scheduled);
+    fleet.assert_deliveries(0, &["0: Grant 2 v1, Refresh #1, Refresh 2"]);
 }

@@ -147,3 +147,23 @@ fn grant_under_a_later_version_is_requested_again_after_a_renewal() {
     site.advance_ms(50);
     site.assert_mutual_trust(0, 1);
 }
+
+#[test]
+fn grant_that_only_a_later_header_proves_is_requested_at_most_twice_a_second() {
+    let mut site = Site::with_trusted_pair(2);
+    site.revoke_robot(1);
+    site.renew_lease(0);
+    site.change_grant(1, |_| {});
+    site.renew_lease(1);
+    site.sent.clear();
+    site.advance_ms(1900);
+    let requests = site
+        .sent
+        .iter()
+        .filter(|sent| sent.sender == 0 && sent.is_proof());
+    // Two of the proofs are refreshes.
+    assert!(requests.count() <= 2 + 4);
+    site.renew_lease(0);
+    site.advance_ms(20);
+    site.assert_trust(0, 1);
+}

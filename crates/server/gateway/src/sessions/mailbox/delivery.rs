@@ -5,10 +5,11 @@ use std::time::Duration;
 use qlease_core::radio::Membership;
 use qlease_core::session::{
     DeliveredProof, DeliveryItem, EncodedItems, PeerName, ProofKind, RelayTimestamp,
+    SYNC_PERIOD_MAX,
 };
 use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
-use super::{Mailbox, PendingReply};
+use super::{Mailbox, Origin, PendingReply};
 use crate::catalog::Catalog;
 use crate::sessions::links::{GrantState, KEY_PROOF_LIFETIME, KnownGrants, Link, ProofState};
 
@@ -30,6 +31,8 @@ struct DeliveryWriter<'a, F> {
     table_version: SiteVersion,
     /// Whether a retry repeats the delivery.
     has_inbox: bool,
+    /// Whether it has the first proofs of the robot's contacts, which then rarely need their own frames.
+    has_first_proofs: bool,
     known_grants: &'a mut KnownGrants,
     items: &'a mut EncodedItems,
     send_datagram: F,
@@ -58,6 +61,7 @@ impl Mailbox {
             }
         }
         (self.push_deadline, self.last_send_time) = (None, now);
+        self.next_push_time = self.pacer.record_frame(now, self.spacing);
         self.keys_in_transit.retain_mut(|(_, seen_at)| {
             *seen_at = (now + 2 * self.spacing).min(*seen_at);
             now < *seen_at
@@ -72,6 +76,8 @@ impl Mailbox {
             site_version: self.site_version,
             table_version: self.table_version,
             has_inbox: reply.has_inbox,
+            has_first_proofs: matches!(self.primary, Some((Origin::Direct, _)))
+                && self.backup_until <= now,
             known_grants: &mut self.known_grants,
             items: buffer,
             send_datagram: |items: &EncodedItems| send_delivery(echo, items),
@@ -121,8 +127,12 @@ impl Mailbox {
 
 impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
     fn is_proof_due(&self, link: &Link) -> bool {
+        let is_first =
+            link.trusted_until <= self.now && self.now < link.proof_sent_at + SYNC_PERIOD_MAX;
         let is_selected = link.proof_state == ProofState::Urgent
-            || self.has_inbox && link.proof_state == ProofState::Stored && !link.is_deferred;
+            || (self.has_inbox || self.has_first_proofs && is_first)
+                && link.proof_state == ProofState::Stored
+                && !link.is_deferred;
         is_selected && link.get_proof(self.now, KEY_PROOF_LIFETIME).is_some()
     }
 
@@ -182,10 +192,11 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         let Some(stored) = link.proof.filter(|_| self.is_proof_due(link)) else {
             return;
         };
-        link.proof_state = if self.has_inbox {
-            ProofState::InLastReply
-        } else {
-            ProofState::Delivered
+        link.proof_state = match link.proof_state {
+            _ if self.has_inbox => ProofState::InLastReply,
+            // Nothing repeats a push that the robot does not await, so the next reply has the proof again.
+            ProofState::Stored => ProofState::Stored,
+            _ => ProofState::Delivered,
         };
         link.trusted_until = stored.arrival_time + KEY_PROOF_LIFETIME;
         let name = if !link.needs_id && self.is_grant_held(peer) {
