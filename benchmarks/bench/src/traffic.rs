@@ -8,8 +8,8 @@ use std::time::Duration;
 use qlease_core::exposure::{Completeness, ContactReport, RobotIdHash};
 use qlease_core::radio::{LeaseQuery, Selection};
 use qlease_core::session::{
-    KeyProof, LeaseRequest, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp, Sync, SyncKind,
-    TaggedProofSet,
+    KeyProof, LeaseRequest, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp, RelayTimestamp,
+    Sync, SyncKind, TaggedProofSet,
 };
 use qlease_core::status::{Report, RobotStatus};
 use qlease_core::{Epoch, SiteVersion, WallTime};
@@ -106,6 +106,7 @@ impl Target {
     pub fn create_sync(&self, kind: SyncKind) -> Sync {
         Sync {
             kind,
+            timestamp: RelayTimestamp::new(qlease_clock::read_monotonic_time()),
             spacing_ms: 20,
             table_version: self.table_version,
             site_version: self.query.site_version.unwrap_or_default(),

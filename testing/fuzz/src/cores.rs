@@ -69,6 +69,7 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
             DeliveryItem::Schedule(Schedule {
                 shift_ms: -100,
                 outage_ms: 500,
+                ..Schedule::default()
             }),
             DeliveryItem::Introductions([0, 1, 2].map(GrantIndex).into()),
             DeliveryItem::ChainValues {

@@ -4,6 +4,7 @@
 //! A session tells a gateway which robot sent a datagram. It gives the robot no reason to trust the
 //! gateway: every grant and key proof in a [`SessionReply`] is verified like one from a stranger.
 
+mod admission;
 pub(crate) mod compact;
 mod delivery;
 mod envelope;
@@ -15,6 +16,7 @@ mod table;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::admission::{AccessPointId, QueueDelay, RadioAdvice, RadioReport, Shedding};
 pub use self::delivery::{Delivery, DeliveryItem, Schedule};
 pub use self::envelope::{
     Destination, EncodedItems, REQUEST_BODY_SIZE_MAX, SessionHeader, SessionId, SessionKey,

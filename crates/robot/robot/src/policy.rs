@@ -1,23 +1,39 @@
-//! Every constant that decides when a robot sends. `journal/sync-exchange.md` has the measurements.
+//! Every constant that decides when a robot sends. `journal/sync-exchange.md` and `journal/admission.md`
+//! have the measurements.
 
 use core::time::Duration;
 
 use qlease_core::Backoff;
+use qlease_core::timing::RENEWAL_BUDGET;
 
 /// A duration that follows a gateway's round trip.
 pub(crate) struct AdaptiveTimer {
     round_trip_count: u32,
     pub(crate) minimum: Duration,
     pub(crate) maximum: Duration,
-    /// The timeouts after which each further one doubles the duration.
-    pub(crate) backoff_threshold: u32,
 }
 
 impl AdaptiveTimer {
-    pub(crate) fn compute_duration(&self, round_trip: Duration, timeout_count: u32) -> Duration {
+    pub(crate) fn compute_duration(&self, round_trip: Duration, doubling_count: u32) -> Duration {
         let initial = (round_trip * self.round_trip_count).max(self.minimum);
-        Backoff::new(initial, self.maximum)
-            .compute_delay(timeout_count.saturating_sub(self.backoff_threshold))
+        Backoff::new(initial, self.maximum).compute_delay(doubling_count)
+    }
+}
+
+/// The intervals between the transmissions of a request.
+pub(crate) struct RetryPolicy {
+    /// Before the first retry, and before each later one.
+    minimums: [Duration; 2],
+    /// The ratio of an interval to the time without a reply.
+    elapsed_factor: f32,
+    /// The timeouts of a request to a peer after which each further one doubles the duration.
+    pub(crate) peer_timeout_count: u32,
+}
+
+impl RetryPolicy {
+    pub(crate) fn compute_interval(&self, elapsed: Duration, timeout_count: u32) -> Duration {
+        let minimum = self.minimums[usize::from(timeout_count > 0)];
+        (elapsed.mul_f32(self.elapsed_factor)).clamp(minimum, RENEWAL_BUDGET)
     }
 }
 
@@ -30,11 +46,8 @@ pub(crate) const IDLE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 pub(crate) const ROUND_TRIP_SMOOTHING: u32 = 4;
 /// A gateway's round trip counts for at most this multiple of any other's, and of its latest sample.
 pub(crate) const ROUND_TRIP_RATIO_MAX: u32 = 4;
-/// The radio is congested if more than this share of recent round trips had a queue. One shows little:
-/// a busy access point has moments without a queue, and an idle one has jitter.
-pub(crate) const CONGESTED_QUEUE_SHARE: f32 = 0.25;
-/// The weight of a round trip in that share. Five in a row reach the limit.
-pub(crate) const QUEUE_SHARE_GAIN: f32 = 1.0 / 16.0;
+/// How much a gateway's lowest round trip may rise with each sample.
+pub(crate) const BASE_ROUND_TRIP_GROWTH: Duration = Duration::from_millis(1);
 /// What remains of a gateway's miss count after it has answered in time.
 pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
 /// What remains of every gateway's miss count after a sync period.
@@ -57,24 +70,28 @@ pub(crate) const SUSPECTED_MISS_COUNT: f32 = 1.1;
 
 // Scheduled syncs.
 
-/// The period on a site with long outages, unless the radio is congested.
-pub(crate) const OUTAGE_SYNC_PERIOD: Duration = Duration::from_millis(500);
-/// A gateway's report of shorter outages is ignored, because those end no lease or proof.
-pub(crate) const OUTAGE_REPORT_MIN: Duration = Duration::from_millis(300);
-/// The outages that a robot prepares for after such a report: the longest roaming gap and a retry.
-pub(crate) const OUTAGE_DURATION: Duration = Duration::from_millis(1150);
-/// After the first retry of a sync, only one in this time has its proofs.
-pub(crate) const FULL_RETRY_INTERVAL: Duration = Duration::from_millis(300);
+/// The longest roaming gap, with its last retry, that leases and proofs can outlast.
+pub(crate) const OUTAGE_MARGIN_MAX: Duration = Duration::from_millis(1400);
 /// The longest delay of one sync that a gateway can ask for.
 pub(crate) const SYNC_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A gateway can advance the schedule by one part in this many of the elapsed time.
 pub(crate) const SYNC_ADVANCE_DIVISOR: u32 = 8;
 /// Without a reply to this many requests, proofs travel only in the retries of the scheduled sync.
 pub(crate) const OUTAGE_REQUEST_COUNT: u32 = 4;
-/// Without a reply to this many requests and for this long, a robot sends only its scheduled syncs. A
-/// burst of loss lasts for a number of frames, and a roaming gap for a time.
+/// A gateway that has not answered this many requests of a transfer gets only one in each period.
 pub(crate) const SILENCE_REQUEST_COUNT: u32 = 12;
+/// After an outage of this length, which exceeds a roaming gap, a robot sends only its scheduled syncs.
 pub(crate) const SILENCE_DURATION: Duration = Duration::from_millis(1100);
+
+// Admission.
+
+/// How long a gateway's report of an overload confirms another's.
+pub(crate) const OVERLOAD_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+/// How often a gateway may fail to answer before the robot does without its confirmation.
+pub(crate) const OVERLOAD_QUERY_COUNT_MAX: u32 = 2;
+/// The longest pause after a deferred certificate.
+pub(crate) const DEFERRAL_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(1000), Duration::from_secs(8));
 
 // Key proofs between scheduled syncs.
 
@@ -84,14 +101,12 @@ pub(crate) const SYNC_SPACING: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 2,
     minimum: Duration::from_millis(20),
     maximum: Duration::from_millis(400),
-    backoff_threshold: 0,
 };
 /// An answer takes two round trips.
 pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 4,
     minimum: Duration::from_millis(35),
     maximum: Duration::from_secs(1),
-    backoff_threshold: 28,
 };
 /// A request waits for spacings only up to this time, so that another gateway can answer within 500 ms.
 pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(200);
@@ -108,25 +123,21 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 
 // Transfers of leases, quorum time and epoch changes.
 
-/// The minimum is above the 99th percentile of a healthy Wi-Fi round trip. The maximum is the length
-/// of a round trip through full access point queues. A retry selects no fragments, so a needless one costs little.
-pub(crate) const REPLY_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 3,
-    minimum: Duration::from_millis(30),
-    maximum: Duration::from_millis(600),
-    backoff_threshold: 6,
+/// Where frames are lost singly, a late reply is more probably in a queue, which retries would feed. A
+/// silent peer is probably shedding its answers.
+pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
+    minimums: [Duration::from_millis(100); 2],
+    elapsed_factor: 2.0,
+    peer_timeout_count: 4,
 };
-/// With this many recent misses of all gateways, the radio is lossy.
-pub(crate) const LOSSY_MISS_COUNT: f32 = 0.5;
-/// Its retries do not wait for each other's replies, because a burst of loss lasts for some frames.
-pub(crate) const LOSSY_RETRY_INTERVAL: AdaptiveTimer = AdaptiveTimer {
-    round_trip_count: 1,
-    minimum: Duration::from_millis(12),
-    maximum: Duration::from_millis(250),
-    backoff_threshold: 13,
+/// Where gateways report lasting losses. A burst lasts for some frames, and a roaming gap for some time.
+pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
+    minimums: [Duration::from_millis(30), Duration::from_millis(12)],
+    elapsed_factor: 0.125,
+    peer_timeout_count: 28,
 };
-/// The longest time between retries on a site with long outages, unless the radio is congested.
-pub(crate) const OUTAGE_REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(60);
+/// It exceeds a round trip through full access point queues.
+pub(crate) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(600);
 /// The longest pause between the datagrams of one reply. A queue delays them all alike.
 pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a request for missing fragments is repeated without a reply.
@@ -146,14 +157,14 @@ pub(crate) const STALL_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
 pub(crate) const INVALID_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
 pub(crate) const STALL_REFUSAL_COUNT: u32 = 4;
-/// Spreads their downloads at the end of the stall. It is the airtime of 185 certificates.
-pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(650);
+/// Spreads their downloads at the end of the stall, on an idle channel. It is the airtime of 300 certificates.
+pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(300);
 
 // Sessions.
 
-/// A gateway that has had nothing for one to two of these intervals gets an empty sync. That keeps a
-/// NAT mapping open, and bounds how long a restarted gateway cannot reach the robot.
-pub(crate) const IDLE_SESSION_INTERVAL: Duration = Duration::from_secs(4);
+/// A gateway that has had nothing for one to two of these intervals gets an empty sync, so that its route
+/// of 15 s survives the loss of one. That also bounds how long a restarted gateway cannot reach the robot.
+pub(crate) const IDLE_SESSION_INTERVAL: Duration = Duration::from_millis(3600);
 /// The timeouts of the handshake.
 pub(crate) const HANDSHAKE_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(150), HELLO_SPREAD);
@@ -168,7 +179,6 @@ pub(crate) const SESSION_CHECK_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
     round_trip_count: 2,
     minimum: Duration::from_millis(30),
     maximum: Duration::from_millis(500),
-    backoff_threshold: 0,
 };
 /// After this many unanswered requests the robot doubts its session. It sends a plain request, or a hello.
 pub(crate) const SESSION_SILENCE_COUNT: u32 = 3;

@@ -18,7 +18,7 @@ use core::time::Duration;
 use qlease_core::epoch_preview::EpochPreview;
 use qlease_core::lease::compute_deadline;
 use qlease_core::radio::{GatewayMessage, OBJECT_SIZE_MAX, Query, RefusalReason, Request};
-use qlease_core::session::{REPLY_HOLD_MAX, SYNC_PERIOD_MAX};
+use qlease_core::session::{REPLY_HOLD_MAX, SYNC_PERIOD_MAX, Shedding};
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{
     ClockReading, Digest, Lease, MonotonicTime, TimeCertificate, TimeNonce, TrustBundle, WallTime,
@@ -35,7 +35,8 @@ use self::verifier::LeaseVerifier;
 use crate::channel::Channel;
 use crate::event::Outbox;
 use crate::mapping::GatewayMapping;
-use crate::policy::{BACKUP_DELAY, OUTAGE_SYNC_PERIOD};
+use crate::peer::KEY_PROOF_LIFETIME;
+use crate::policy::{BACKUP_DELAY, REPAIR_MARGIN};
 use crate::transfer::{ChainLinks, Object, Outcome, Transfer};
 use crate::view::CertifiedChange;
 use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
@@ -195,6 +196,9 @@ impl RenewalClient {
             self.begin_sync(now, outbox);
         }
         if self.get_lease_due_time() <= now {
+            if self.channel.traffic.get_shedding() >= Shedding::Proofs {
+                self.request_sync(now);
+            }
             self.ensure_lease_transfer(now).is_optional = false;
         }
         for transfer in &mut self.transfers {
@@ -232,6 +236,29 @@ impl RenewalClient {
             self.timeout = self.compute_timeout();
         }
         was_in_outage
+    }
+
+    /// Ends a pause, because a gateway has room for the robot again or is back in reach.
+    pub(crate) fn resume_syncs(&mut self, now: MonotonicTime) {
+        if self.channel.traffic.get_shedding() < Shedding::Proofs && self.schedule.try_resume(now) {
+            self.request_sync(now);
+            self.timeout = self.compute_timeout();
+        }
+    }
+
+    /// Drops the request for a certificate that admission has deferred. The robot asks again after a pause.
+    pub(crate) fn defer_download(&mut self, now: MonotonicTime, reply: &GatewayMessage) {
+        if self.channel.traffic.get_shedding() == Shedding::Certificates
+            && matches!(reply, GatewayMessage::Summary(summary) if summary.fragment_count > 0)
+            && let Some((index, _)) = self.find_request(reply)
+            && !self.transfers[index].has_fragments()
+        {
+            self.transfers.swap_remove(index);
+            self.schedule.pause(now, &mut self.channel);
+            // A faulty gateway could defer the robot for as long as the overload lasts.
+            self.channel.traffic.rotate_primary();
+            self.timeout = self.compute_timeout();
+        }
     }
 
     /// Returns whether `message` answers a current request.
@@ -277,7 +304,18 @@ impl RenewalClient {
             bytes: Vec::new(),
             links,
         };
-        let change = self.accept_lease(now, outbox, gateway_index, object).ok()?;
+        let Ok(change) = self.accept_lease(now, outbox, gateway_index, object) else {
+            // The stall has ended the chains, or the site has changed.
+            for transfer in self
+                .transfers
+                .iter_mut()
+                .filter(|transfer| is_lease_transfer(transfer))
+            {
+                transfer.end_stall(now.monotonic, &mut self.channel, gateway_index);
+            }
+            self.timeout = self.compute_timeout();
+            return None;
+        };
         // Its query describes the previous lease.
         self.transfers
             .retain(|transfer| !is_lease_transfer(transfer));
@@ -334,18 +372,26 @@ impl RenewalClient {
         result
     }
 
-    /// Makes a request of every transfer due, and one for the lease if the robot has quorum time (R7).
+    /// Starts the scheduled sync, unless admission sheds it.
     fn begin_sync(&mut self, now: MonotonicTime, outbox: &mut Outbox) {
         let traffic = &mut self.channel.traffic;
         traffic.decay_misses();
-        let margin = traffic.get_outage_margin();
-        let period_max = self.pose_period.unwrap_or(if margin.is_zero() {
-            SYNC_PERIOD_MAX
-        } else {
-            OUTAGE_SYNC_PERIOD
-        });
+        let (margin, shedding) = (traffic.get_outage_margin(), traffic.get_shedding());
+        // A proof waits for two syncs, its sender's and its recipient's, and an outage can delay either.
+        let period_max = (self.pose_period)
+            .filter(|_| shedding < Shedding::FarProofs)
+            .unwrap_or(SYNC_PERIOD_MAX.min((KEY_PROOF_LIFETIME - REPAIR_MARGIN - margin) / 2));
+        let margin = (shedding < Shedding::Proofs).then_some(margin);
+        let is_renewal = now >= self.schedule.get_next_renewal_time();
         self.schedule
             .begin_sync(now, period_max, margin, outbox, self.failure_reason);
+        if margin.is_some() || is_renewal && self.transfers.iter().any(is_lease_transfer) {
+            self.request_sync(now);
+        }
+    }
+
+    /// Makes a request of every transfer due, and one for the lease if the robot has quorum time (R7).
+    fn request_sync(&mut self, now: MonotonicTime) {
         if self.pending_sync_at.is_none() || !self.transfers.iter().any(is_lease_transfer) {
             self.pending_sync_at = Some(now);
         }
@@ -421,7 +467,9 @@ impl RenewalClient {
             Query::Lease(_) => {
                 let change = self.accept_lease(now, outbox, gateway_index, object)?;
                 // A stale lease counts against P5 however soon it arrives.
-                if self.measure_staleness(now.monotonic, change.issue_time) > BACKUP_DELAY {
+                if self.measure_staleness(now.monotonic, change.issue_time)
+                    > BACKUP_DELAY + self.channel.traffic.get_queue_delay()
+                {
                     self.channel.traffic.record_fault(gateway_index);
                 }
                 return Ok(Some(change));

@@ -10,7 +10,7 @@ use alloc::sync::Arc;
 use core::net::SocketAddr;
 
 use qlease_core::radio::GatewayMessage;
-use qlease_core::session::HandshakeReply;
+use qlease_core::session::{AccessPointId, HandshakeReply};
 use qlease_core::{
     ClockReading, DatagramType, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion,
     TrustBundle,
@@ -128,6 +128,12 @@ impl Robot {
             .set_cached_peer_count_max(settings.get_cached_peer_count_max());
         self.settings = settings;
         Ok(())
+    }
+
+    /// Sets the access point with which the robot is associated. Gateways then notice within a few syncs
+    /// that its channel is full. Without one, they compare the robot with all others that name none.
+    pub fn set_access_point(&mut self, access_point: AccessPointId) {
+        self.renewal.channel.traffic.set_access_point(access_point);
     }
 
     /// Returns whether no gateway has served a request within the renewal budget of 300 ms. That is
@@ -361,7 +367,6 @@ impl Robot {
             now,
             time_bounds: self.renewal.clock.compute_bounds(now),
             has_grant: self.view.get_version().is_some() && !is_revoked,
-            is_in_stall: self.renewal.get_failure_reason() == ConservativeReason::NoQuorum,
             view: &mut self.view,
             outbox: &mut self.outbox,
             traffic: &mut self.renewal.channel.traffic,

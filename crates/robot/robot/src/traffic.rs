@@ -5,21 +5,23 @@
 //! [`policy`](crate::policy). Any gateway serves any robot, so each robot starts at a random one, and
 //! leaves it once another has had clearly fewer misses. `docs/protocol/airtime.md` explains the policy.
 
+mod advice;
+
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
+use qlease_core::session::{AccessPointId, Shedding};
 use smallvec::SmallVec;
 
 use crate::mapping::GatewayMapping;
 use crate::policy::{
-    AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, CONGESTED_QUEUE_SHARE, COPY_PERIOD_COUNTS,
-    EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX, LOSSY_MISS_COUNT,
-    LOSSY_RETRY_INTERVAL, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD,
-    OUTAGE_DURATION, OUTAGE_REPLY_TIMEOUT_MAX, OUTAGE_REQUEST_COUNT, QUEUE_SHARE_GAIN,
-    RECENT_MISS_COUNT, REPEATED_LOSS_COUNT, REPLY_TIMEOUT, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
-    ROUND_TRIP_SMOOTHING, SESSION_CHECK_TIMEOUT, SILENCE_DURATION, SILENCE_REQUEST_COUNT,
-    SUSPECTED_MISS_COUNT, SYNC_SPACING,
+    AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, BASE_ROUND_TRIP_GROWTH, COPY_PERIOD_COUNTS,
+    DENSE_RETRIES, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX,
+    MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD, OUTAGE_REQUEST_COUNT,
+    RECENT_MISS_COUNT, REPEATED_LOSS_COUNT, REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT,
+    ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING, RetryPolicy, SESSION_CHECK_TIMEOUT,
+    SILENCE_DURATION, SPARSE_RETRIES, SUSPECTED_MISS_COUNT, SYNC_SPACING,
 };
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
@@ -27,8 +29,14 @@ pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
 #[derive(Clone, Copy, Debug, Default)]
 struct GatewayEstimate {
     round_trip: Option<Duration>,
-    /// Follows the lowest recent samples. A queue raises it, and jitter does not.
+    /// The lowest recent sample at this access point, which had no queue.
     base_round_trip: Option<Duration>,
+    /// The excess of the latest sample over that, until a sync has reported it.
+    queue_delay: Duration,
+    /// Until when the gateway's advice confirms an overload that another reports.
+    overloaded_until: MonotonicTime,
+    /// How often the robot has turned to the gateway for that since its last advice.
+    unanswered_query_count: u32,
     /// Decays with each answer and each sync period.
     miss_count: f32,
     /// For how many more sync periods it counts as having [`AVOIDED_MISS_COUNT`] more misses.
@@ -47,17 +55,16 @@ pub(crate) struct TrafficControl {
     deferred_return: Option<(usize, MonotonicTime)>,
     /// The open gateway with the lowest address.
     pub(crate) common_gateway: Option<usize>,
-    /// The misses of all gateways. It decays only with each sync period.
-    recent_miss_count: f32,
     /// Requests that introduced peers had to repeat. It decays with each sync period.
     lost_proof_count: f32,
     /// For how many more sync periods every gateway gets the robot's proofs directly.
     copy_period_count: u16,
     exchanges: TokenBucket,
-    /// The share of the primary gateway's recent round trips that had a queue.
-    queue_share: f32,
-    /// Whether the primary gateway reports that the site's robots have long outages.
-    pub(crate) has_outages: bool,
+    access_point: AccessPointId,
+    /// The part of the gateways' advice that the robot follows.
+    shedding: Shedding,
+    queue_delay: Duration,
+    outage_margin: Duration,
     /// When the oldest request since the latest reply of any gateway left.
     unanswered_since: Option<MonotonicTime>,
     unanswered_count: u32,
@@ -71,12 +78,13 @@ impl TrafficControl {
             preferred_gateway,
             deferred_return: None,
             common_gateway: None,
-            recent_miss_count: 0.0,
             lost_proof_count: 0.0,
             copy_period_count: 0,
             exchanges: TokenBucket::default(),
-            queue_share: 0.0,
-            has_outages: false,
+            access_point: AccessPointId::default(),
+            shedding: Shedding::Nothing,
+            queue_delay: Duration::ZERO,
+            outage_margin: Duration::ZERO,
             unanswered_since: None,
             unanswered_count: 0,
         }
@@ -173,7 +181,6 @@ impl TrafficControl {
     /// Records that another gateway delivered what `gateway` had not, which a lost frame can explain.
     pub(crate) fn record_miss(&mut self, gateway: usize) {
         self.estimates[gateway].miss_count += 1.0;
-        self.recent_miss_count += 1.0;
         self.review_primary();
     }
 
@@ -220,7 +227,6 @@ impl TrafficControl {
 
     /// Must be called once in each sync period.
     pub(crate) fn decay_misses(&mut self) {
-        self.recent_miss_count *= MISS_DECAY_PER_PERIOD;
         self.lost_proof_count *= MISS_DECAY_PER_PERIOD;
         self.copy_period_count = self.copy_period_count.saturating_sub(1);
         for estimate in &mut self.estimates {
@@ -234,23 +240,20 @@ impl TrafficControl {
         let GatewayEstimate {
             round_trip,
             base_round_trip,
+            queue_delay,
             ..
         } = &mut self.estimates[gateway];
-        let base = base_round_trip.unwrap_or(sample).min(sample);
-        *base_round_trip = Some(base + (sample - base) / ROUND_TRIP_SMOOTHING);
+        let base = base_round_trip.map_or(sample, |base| sample.min(base + BASE_ROUND_TRIP_GROWTH));
+        (*base_round_trip, *queue_delay) = (Some(base), sample - base);
         // The estimate drops at once when a queue has drained.
         let previous_max = sample.max(IDLE_ROUND_TRIP_MAX / 2) * ROUND_TRIP_RATIO_MAX;
         let previous = round_trip.unwrap_or(sample).min(previous_max);
         let smoothing = ROUND_TRIP_SMOOTHING * if sample > previous { 1 } else { 2 };
         *round_trip = Some((previous * (smoothing - 1) + sample) / smoothing);
-        // A faulty gateway that the robot does not use cannot report congestion.
-        if gateway == self.get_primary() {
-            let has_queue = f32::from(self.has_queue(gateway));
-            self.queue_share += QUEUE_SHARE_GAIN * (has_queue - self.queue_share);
-            // After a miss, the other gateway's round trip is recent enough to compare.
-            if self.estimates[gateway].miss_count >= RECENT_MISS_COUNT {
-                self.review_primary();
-            }
+        // After a miss, the other gateway's round trip is recent enough to compare.
+        if gateway == self.get_primary() && self.estimates[gateway].miss_count >= RECENT_MISS_COUNT
+        {
+            self.review_primary();
         }
     }
 
@@ -274,19 +277,16 @@ impl TrafficControl {
 
     /// Returns whether no gateway has answered for so long that retries would only load the radio.
     pub(crate) fn is_silent(&self, now: MonotonicTime) -> bool {
-        self.unanswered_count >= SILENCE_REQUEST_COUNT
+        self.is_in_outage()
             && self
                 .unanswered_since
-                .is_some_and(|since| now >= since + SILENCE_DURATION)
+                .is_some_and(|since| now >= since + SILENCE_DURATION.max(self.outage_margin))
     }
 
-    /// Returns the outage that leases and proofs should outlast. That takes airtime, so it is zero on
-    /// a congested radio.
-    pub(crate) fn get_outage_margin(&self) -> Duration {
-        if self.has_outages && self.queue_share <= CONGESTED_QUEUE_SHARE {
-            OUTAGE_DURATION
-        } else {
-            Duration::ZERO
+    pub(crate) fn get_retry_policy(&self) -> &'static RetryPolicy {
+        match self.outage_margin.is_zero() {
+            true => &SPARSE_RETRIES,
+            false => &DENSE_RETRIES,
         }
     }
 
@@ -297,7 +297,10 @@ impl TrafficControl {
 
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        let timeout = REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), timeout_count);
+        let doubling_count =
+            timeout_count.saturating_sub(self.get_retry_policy().peer_timeout_count);
+        let timeout =
+            REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), doubling_count);
         // An answer can also wait for the spacings, which matters behind a queue and before a miss is
         // counted. The fastest gateway sets that allowance, so that a slow one cannot raise it.
         let spacing_count = match timeout_count {
@@ -312,23 +315,31 @@ impl TrafficControl {
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
-    pub(crate) fn compute_reply_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        // The timeout grows to keep retries out of a queue, so jitter counts less.
-        let round_trip = self.get_round_trip(gateway);
-        let base = self.get_base_round_trip(gateway);
-        // Only loss justifies quick retries. They would feed a sudden queue.
-        let is_lossy =
-            self.recent_miss_count >= LOSSY_MISS_COUNT && base <= 2 * IDLE_ROUND_TRIP_MAX;
-        let timeout = if is_lossy && timeout_count > 0 {
-            LOSSY_RETRY_INTERVAL.compute_duration(base, timeout_count)
+    ///
+    /// A robot cannot tell a loss from a queue, but its gateway measures both. No retry precedes the
+    /// advised queueing delay. Only where losses last do retries follow each other closely.
+    pub(crate) fn compute_reply_timeout(
+        &self,
+        now: MonotonicTime,
+        gateway: usize,
+        timeout_count: u32,
+    ) -> Duration {
+        // A gateway that has just missed a reply may be dead.
+        let is_doubted =
+            timeout_count == 0 && self.estimates[gateway].miss_count >= 2.0 * RECENT_MISS_COUNT;
+        let policy = if is_doubted {
+            &DENSE_RETRIES
         } else {
-            REPLY_TIMEOUT.compute_duration((round_trip + 2 * base) / 3, timeout_count)
+            self.get_retry_policy()
         };
-        if self.get_outage_margin().is_zero() {
-            timeout
-        } else {
-            timeout.min(OUTAGE_REPLY_TIMEOUT_MAX)
-        }
+        let round_trip = self.get_round_trip(gateway);
+        let reply_delay = match timeout_count {
+            0 => round_trip * 3 / 2 + self.queue_delay,
+            _ => (round_trip / 3).max(self.queue_delay),
+        };
+        let elapsed = now.saturating_duration_since(self.unanswered_since.unwrap_or(now));
+        let interval = policy.compute_interval(elapsed, timeout_count);
+        interval.max(reply_delay).min(REPLY_TIMEOUT_MAX)
     }
 
     /// Returns the timeout of the last check of the session with `gateway`.
@@ -381,7 +392,7 @@ impl TrafficControl {
     }
 
     /// Returns the round trip to expect of `gateway`. All gateways are behind the same radio queue, so that
-    /// is the primary's, unless the primary is much slower than another.
+    /// is the primary's, unless the primary is much slower than another. It follows an advised queue too.
     fn get_round_trip(&self, gateway: usize) -> Duration {
         let get_estimate = |index: usize| {
             self.estimates[index]
@@ -392,13 +403,7 @@ impl TrafficControl {
         self.iter_references(gateway)
             .map(|other| get_estimate(other) * ROUND_TRIP_RATIO_MAX)
             .fold(get_estimate(primary), Ord::min)
-    }
-
-    /// Returns the part of [`Self::get_round_trip`] that lasts, and so is no jitter.
-    fn get_base_round_trip(&self, gateway: usize) -> Duration {
-        let base = self.estimates[self.get_primary()].base_round_trip;
-        base.unwrap_or(Duration::MAX)
-            .min(self.get_round_trip(gateway))
+            .max(self.queue_delay * u32::from(self.shedding > Shedding::Nothing) / 2)
     }
 
     /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a
@@ -451,19 +456,6 @@ mod tests {
         for (open_gateways, expected) in [(&[1][..], 1), (&[0, 1], 0)] {
             traffic.set_open_gateways(open_gateways.into());
             assert_eq!(traffic.get_primary(), expected);
-        }
-    }
-
-    #[test]
-    fn only_a_lasting_queue_at_the_primary_gateway_cancels_the_outage_margin() {
-        for (slow_gateway, sample_count, expected) in [(0, 3, false), (0, 7, true), (1, 100, false)]
-        {
-            let mut traffic = create_traffic_control();
-            traffic.has_outages = true;
-            for _ in 0..sample_count {
-                traffic.record_round_trip(slow_gateway, Duration::from_millis(30));
-            }
-            assert_eq!(traffic.get_outage_margin().is_zero(), expected);
         }
     }
 

@@ -22,8 +22,8 @@ use self::source::{Progress, Source};
 use crate::channel::Channel;
 use crate::mapping::GatewayMapping;
 use crate::policy::{
-    BACKUP_DELAY, INVALID_POLL_DELAY_MAX, PENDING_TIMEOUT, RECOVERY_SPREAD, REORDER_TIMEOUT,
-    REPAIR_RETRY_COUNT, SECOND_DOWNLOAD_ROUND_TRIP_COUNT, STALL_POLL_DELAY_MAX,
+    BACKUP_DELAY, INVALID_POLL_DELAY_MAX, PENDING_TIMEOUT, REORDER_TIMEOUT, REPAIR_RETRY_COUNT,
+    SECOND_DOWNLOAD_ROUND_TRIP_COUNT, STALL_POLL_DELAY_MAX,
 };
 
 /// How a gateway answered.
@@ -147,6 +147,14 @@ impl Transfer {
         self.retry_at = now;
     }
 
+    /// Schedules the download from `gateway`, which announces the end of a stall.
+    pub(crate) fn end_stall(&mut self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
+        if self.sources[gateway].is_in_stall() && self.recovery_at.is_none() {
+            let time = self.compute_download_time(now, channel, gateway);
+            self.schedule_download(gateway, time);
+        }
+    }
+
     /// Ends the pause of a silence.
     pub(crate) fn resume_retries(&mut self, now: MonotonicTime) {
         self.unanswered_count = 0;
@@ -185,7 +193,7 @@ impl Transfer {
         let timeout = core::mem::take(&mut self.hold_duration)
             + channel
                 .traffic
-                .compute_reply_timeout(gateway, self.unanswered_count);
+                .compute_reply_timeout(now, gateway, self.unanswered_count);
         self.retry_at = now + timeout;
         if self.backup_at == MonotonicTime::MAX {
             self.backup_at = now + timeout.max(BACKUP_DELAY);
@@ -362,7 +370,7 @@ impl Transfer {
             return now;
         }
         // The whole site downloads this certificate. Other gateways are asked again only if that fails.
-        let sample_time = || now + channel.sample_delay(RECOVERY_SPREAD);
+        let sample_time = || now + channel.sample_delay(channel.traffic.compute_recovery_spread());
         let start = now.max(*self.recovery_at.get_or_insert_with(sample_time));
         for other in &mut self.sources {
             other.not_before = other.not_before.max(start + BACKUP_DELAY);

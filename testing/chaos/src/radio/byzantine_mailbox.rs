@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use qlease_core::session::{Delivery, DeliveryItem, RelayTimestamp, Schedule};
+use qlease_core::session::{
+    Delivery, DeliveryItem, QueueDelay, RadioAdvice, RelayTimestamp, Schedule, Shedding,
+};
 use qlease_core::{Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -58,6 +60,13 @@ pub(super) fn alter_delivery(
             let schedule = Schedule {
                 shift_ms: rng.random::<i16>() >> rng.random_range(0..8),
                 outage_ms: rng.random::<u16>() >> rng.random_range(0..8),
+                radio: RadioAdvice {
+                    shedding: borsh::from_slice(&[
+                        rng.random_range(0..=Shedding::Certificates as u8)
+                    ])
+                    .expect("the byte is a level"),
+                    queue_delay: QueueDelay::new(Duration::from_millis(rng.random_range(0..1024))),
+                },
             };
             items.insert(0, DeliveryItem::Schedule(schedule));
         }

@@ -367,7 +367,8 @@ pub(crate) fn run_overload(demand_percent: f64, seed: u64) -> Report {
     let conditions = format!("{OVERLOAD_RADIO}\nneighbours.mean_count = 20");
     let overrides = limit_capacity(demand_percent / 2.0);
     let report = run_seed("overload", &conditions, &overrides, seed);
-    report.assert_at_least(OVERLOAD_SHARE, 80.0);
+    // Without an overload it is below 10.
+    report.assert_at_least("windows/overload/limited_percent", 80.0);
     report
 }
 
@@ -377,6 +378,30 @@ fn overload_ends_within_three_seconds() {
     let demand_percent = measure_demand_percent("");
     let reports = map_seeds(|seed| run_overload(demand_percent, seed));
     assert_limit(&reports, "recovered", DEGRADED, 0.1);
+}
+
+/// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
+#[test]
+#[ignore = "takes over 10 s"]
+fn overload_keeps_most_airtime_useful() {
+    let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
+    for seed in 1..=3 {
+        let report = run_overload(total_demand, seed);
+        let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
+        let missing_renewals =
+            get_figure("missing_renewal_count") / get_figure("scheduled_renewal_count");
+        let missing_trust = f64::max(
+            get_figure("distrusted_neighbour_percent") / 100.0,
+            get_figure("untrusted_contact_count") / get_figure("contact_count"),
+        );
+        let served_demand = (1.0 - missing_renewals) * renewal_demand
+            + (1.0 - missing_trust) * (total_demand - renewal_demand);
+        let useful_percent = 100.0 * served_demand / (total_demand / 2.0);
+        assert!(
+            useful_percent >= 80.0,
+            "useful_percent is {useful_percent} with seed {seed}"
+        );
+    }
 }
 
 /// On these seeds, simultaneous requests for signed time overflowed the queue.

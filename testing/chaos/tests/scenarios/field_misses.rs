@@ -45,31 +45,6 @@ fn overload_ends_no_lease() {
     }
 }
 
-/// Useful airtime is what the delivered renewals and trust cost on an uncongested channel.
-#[test]
-#[ignore = "takes over 10 s"]
-#[should_panic(expected = "known bug radio-overload-ends-leases")]
-fn overload_keeps_most_airtime_useful() {
-    let [total_demand, renewal_demand] = ["", NO_NEIGHBOURS].map(measure_demand_percent);
-    for seed in 1..=3 {
-        let report = run_overload(total_demand, seed);
-        let get_figure = |key| report.get_number(&format!("windows/overload/{key}"));
-        let missing_renewals =
-            get_figure("missing_renewal_count") / get_figure("scheduled_renewal_count");
-        let missing_trust = f64::max(
-            get_figure("distrusted_neighbour_percent") / 100.0,
-            get_figure("untrusted_contact_count") / get_figure("contact_count"),
-        );
-        let served_demand = (1.0 - missing_renewals) * renewal_demand
-            + (1.0 - missing_trust) * (total_demand - renewal_demand);
-        let useful_percent = 100.0 * served_demand / (total_demand / 2.0);
-        assert!(
-            useful_percent >= 80.0,
-            "known bug radio-overload-ends-leases: useful airtime is {useful_percent}%"
-        );
-    }
-}
-
 /// Rotations need real time. About one renewal in ten falls into a rotation here, so the result does
 /// not depend on the machine.
 #[test]

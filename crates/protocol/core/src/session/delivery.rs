@@ -4,6 +4,7 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
+use super::admission::RadioAdvice;
 use super::compact::{
     read_indexes, read_list, read_version, write_indexes, write_list, write_version,
 };
@@ -53,7 +54,7 @@ pub enum DeliveryItem {
         site_version: SiteVersion,
         links: Vec<(ReplicaId, ChainExtension)>,
     },
-    /// Advice for the robot's next syncs. Without it, both fields are 0.
+    /// Advice for the robot's next syncs. A reply without it has the default. A push has it to end a pause.
     Schedule(Schedule),
     /// The robots that will be near within the next periods, according to their poses. The robot
     /// sends proofs to them until two periods pass without another introduction.
@@ -62,15 +63,17 @@ pub enum DeliveryItem {
     Table(TableReply),
 }
 
-/// A gateway's advice on when to sync. The robot bounds both fields.
+/// A gateway's advice on when to sync. The robot bounds every field.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
     /// How much later than one period after this sync the next should leave. A negative value advances
     /// all later syncs and renewals. A positive one delays only the next, and counts as latency (P5).
     pub shift_ms: i16,
-    /// How long the site's robots have recently been out of reach, as in roaming gaps: the `delay_ms`
-    /// that all but 3 in 1,000 of the scheduled syncs at this gateway stayed below.
+    /// The longest that the site's robots have recently been out of reach, as in roaming gaps, or 0 if
+    /// that is rare.
     pub outage_ms: u16,
+    /// The output of admission.
+    pub radio: RadioAdvice,
 }
 
 const EXCHANGE_TYPE: u8 = 0;

@@ -35,6 +35,7 @@ use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::admission::RadioReport;
 use super::compact::{
     read_index, read_indexes, read_list, read_version, write_index, write_indexes, write_list,
     write_version,
@@ -71,6 +72,8 @@ pub struct Sync {
     pub timestamp: RelayTimestamp,
     /// The shortest average interval between pushes of key proofs.
     pub spacing_ms: u16,
+    /// The input of admission.
+    pub radio: RadioReport,
     /// The robot's certified version, under which the gateway proves grants, or 0 without one.
     #[borsh(serialize_with = "write_version", deserialize_with = "read_version")]
     pub site_version: SiteVersion,
@@ -105,7 +108,7 @@ pub enum SyncKind {
     Scheduled,
     /// Repeats a scheduled sync. Its reply leaves at once, and also has the proofs of the previous one.
     Retry {
-        /// The time since the first transmission.
+        /// The time since the first retry. It is 0 after the loss of one frame.
         delay_ms: u16,
     },
 }
@@ -247,6 +250,14 @@ impl RelayTimestamp {
         )
     }
 
+    /// Returns the timestamp that is `duration` earlier.
+    pub fn subtract_duration(self, duration: Duration) -> Self {
+        Self(
+            self.0
+                .wrapping_sub(Self::default().add_duration(duration).0),
+        )
+    }
+
     /// Computes the time from `earlier`, modulo 6.5 s.
     pub fn compute_duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(u64::from(self.0.wrapping_sub(earlier.0)) * Self::UNIT_US)
@@ -254,7 +265,12 @@ impl RelayTimestamp {
 
     /// Computes the age at `now`, or `None` for a timestamp in the future.
     pub fn compute_age(self, now: MonotonicTime) -> Option<Duration> {
-        let unit_count = Self::new(now).0.wrapping_sub(self.0).cast_signed();
+        self.compute_age_at(Self::new(now))
+    }
+
+    /// Computes the time until `later`, or `None` if that is up to 3.2 s earlier.
+    pub fn compute_age_at(self, later: Self) -> Option<Duration> {
+        let unit_count = later.0.wrapping_sub(self.0).cast_signed();
         Some(Duration::from_micros(
             u64::try_from(unit_count).ok()? * Self::UNIT_US,
         ))

@@ -14,19 +14,7 @@ pub(crate) struct PeerContext<'a> {
     pub(crate) time_bounds: Option<TimeBounds>,
     /// False before the first lease, and once a revoked robot's lease has ended.
     pub(crate) has_grant: bool,
-    /// Whether the gateways answer, and have no newer certificate.
-    pub(crate) is_in_stall: bool,
     pub(crate) view: &'a mut SiteView,
     pub(crate) outbox: &'a mut Outbox,
     pub(crate) traffic: &'a mut TrafficControl,
-}
-
-impl PeerContext<'_> {
-    /// Returns whether the robot has lost its lease behind a queue. It then trusts no peer anyway, so it
-    /// asks for nothing but the lease. Its own proofs keep its neighbours at full speed.
-    pub(super) fn is_shedding(&self) -> bool {
-        !self.is_in_stall
-            && self.view.get_valid_until() <= self.now
-            && self.traffic.has_queue(self.traffic.get_primary())
-    }
 }

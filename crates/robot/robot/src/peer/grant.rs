@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use qlease_core::radio::Membership;
-use qlease_core::session::{SYNC_PERIOD_MAX, TableReply, TableRequest};
+use qlease_core::session::{SYNC_PERIOD_MAX, Shedding, TableReply, TableRequest};
 use qlease_core::{GrantIndex, GrantTable, RobotId, SiteVersion};
 
 use super::cache::{GrantState, KeyState};
@@ -75,13 +75,9 @@ impl PeerSet {
     }
 
     /// Returns the request of a scheduled sync. The table yields to all other traffic.
-    pub(super) fn create_table_request(
-        &self,
-        context: &PeerContext<'_>,
-        gateway: usize,
-    ) -> Option<TableRequest> {
-        let has_room =
-            context.now < context.view.get_valid_until() && !context.traffic.has_queue(gateway);
+    pub(super) fn create_table_request(&self, context: &PeerContext<'_>) -> Option<TableRequest> {
+        let has_room = context.now < context.view.get_valid_until()
+            && context.traffic.get_shedding() < Shedding::ExtraSyncs;
         self.grant_table
             .as_ref()
             .filter(|_| has_room)?

@@ -106,6 +106,9 @@ impl PeerSet {
             }
             return Err(PeerError::InvalidTag);
         };
+        // Without a contact, only its peers can show the robot that its gateway withholds.
+        let trusts_any_report = proof.kind == ProofKind::Retransmission
+            && !self.neighbours.iter().any(Neighbour::needs_proofs);
         let (cache, gateway_count) = (&mut self.cache, self.extra_syncs.len());
         let (neighbour, _) = self
             .neighbours
@@ -131,7 +134,7 @@ impl PeerSet {
             && !context.traffic.is_suspected(gateway)
             && now < neighbour.proof_sent_at + 2 * SYNC_PERIOD_MAX
             && matches!(neighbour.request, RequestState::Idle { .. })
-            && !core::mem::replace(&mut neighbour.has_reported_miss, true)
+            && (!core::mem::replace(&mut neighbour.has_reported_miss, true) || trusts_any_report)
         {
             context.traffic.record_miss(primary);
         }

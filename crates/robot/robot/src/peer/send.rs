@@ -3,7 +3,7 @@
 use alloc::vec::Vec;
 
 use qlease_core::session::{
-    FramePacer, PeerName, ProofItem, ProofKind, ProofSet, SYNC_PERIOD_MAX, SyncItem,
+    FramePacer, PeerName, ProofItem, ProofKind, ProofSet, SYNC_PERIOD_MAX, Shedding, SyncItem,
 };
 use qlease_core::{GrantIndex, MonotonicTime};
 
@@ -61,6 +61,11 @@ impl ExtraSync {
         self.advance_due_time(due_at.unwrap_or(MonotonicTime::MAX));
     }
 
+    fn has_exchange_step(&self) -> bool {
+        let mut items = self.items.iter();
+        items.any(|item| matches!(item, SyncItem::Exchange { .. }))
+    }
+
     fn advance_due_time(&mut self, due_at: MonotonicTime) {
         self.due_at = self.due_at.min(due_at);
     }
@@ -89,8 +94,11 @@ impl PeerSet {
             .iter()
             .position(|sync| sync.get_timeout() <= now)
         {
-            // The end of the outage restarts the timers.
-            if context.traffic.is_in_outage() {
+            // The end of an outage or of an overload restarts the timers. A key exchange that has begun
+            // is finished, because its first half has cost more.
+            let is_shed = context.traffic.get_shedding() >= Shedding::ExtraSyncs
+                && !self.extra_syncs[gateway].has_exchange_step();
+            if is_shed || context.traffic.is_in_outage() {
                 self.extra_syncs[gateway].due_at = MonotonicTime::MAX;
                 continue;
             }
@@ -145,10 +153,7 @@ impl PeerSet {
             .record_frame(now, context.traffic.compute_sync_spacing(gateway));
         let proofs = self.create_proofs(context, gateway, scope, &stamp, &mut items);
         if scope == ProofScope::All {
-            items.extend(
-                self.create_table_request(context, gateway)
-                    .map(SyncItem::Table),
-            );
+            items.extend(self.create_table_request(context).map(SyncItem::Table));
         }
         let set = (scope == ProofScope::All || !proofs.is_empty()).then(|| ProofSet {
             sender,
@@ -210,6 +215,9 @@ impl PeerSet {
         let mut proofs = Vec::new();
         for neighbour in neighbours {
             let answer = neighbour.mailboxes[gateway].due_answer.take();
+            if context.traffic.get_shedding() >= neighbour.get_proof_shedding() {
+                continue;
+            }
             let pair_key = neighbour.get_pair_key(cache);
             let mut request = neighbour
                 .plan_request(context, cache)
@@ -259,7 +267,7 @@ impl PeerSet {
                         && pair_key.is_none_or(|held| core::ptr::eq(held, key));
                 proofs.push(ProofItem {
                     peer: neighbour.get_name(cache),
-                    needs_grant: neighbour.needs_grant(cache) && !context.is_shedding(),
+                    needs_grant: neighbour.needs_grant(cache),
                     proof,
                 });
                 if is_reliable {

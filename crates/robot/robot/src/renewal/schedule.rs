@@ -13,7 +13,7 @@ use qlease_core::{Backoff, MonotonicTime};
 
 use crate::channel::Channel;
 use crate::event::Outbox;
-use crate::policy::{POLL_DELAY_INITIAL, RECOVERY_SPREAD, SYNC_ADVANCE_DIVISOR, SYNC_DELAY_MAX};
+use crate::policy::{DEFERRAL_BACKOFF, POLL_DELAY_INITIAL, SYNC_ADVANCE_DIVISOR, SYNC_DELAY_MAX};
 use crate::{ConservativeReason, Event};
 
 /// The most missed renewals that are reported after a suspend.
@@ -36,6 +36,10 @@ pub(super) struct Schedule {
     requested_renewals: TokenBucket,
     urgent_renewals: TokenBucket,
     advances: TokenBucket,
+    resumptions: TokenBucket,
+    /// The end of the pause after a deferred certificate.
+    paused_until: MonotonicTime,
+    deferral_backoff: Backoff,
 }
 
 impl Schedule {
@@ -57,6 +61,9 @@ impl Schedule {
             requested_renewals: TokenBucket::default(),
             urgent_renewals: TokenBucket::default(),
             advances: TokenBucket::default(),
+            resumptions: TokenBucket::default(),
+            paused_until: MonotonicTime::ZERO,
+            deferral_backoff: DEFERRAL_BACKOFF,
         };
         schedule.plan_sync(now, SYNC_PERIOD_MAX);
         schedule
@@ -72,25 +79,46 @@ impl Schedule {
 
     /// Returns when the robot must have asked for a lease, with any fragments.
     pub(super) fn get_lease_due_time(&self) -> MonotonicTime {
-        self.lease_due_at
+        self.lease_due_at.max(self.paused_until)
+    }
+
+    /// Makes no lease due for a random time, which grows until the robot gets one.
+    pub(super) fn pause(&mut self, now: MonotonicTime, channel: &mut Channel) {
+        let delay = self.deferral_backoff.record_failure();
+        self.paused_until = now + delay / 2 + channel.sample_delay(delay / 2);
+    }
+
+    /// Ends the pause, unless gateways have asked for that more than once in each interval.
+    pub(super) fn try_resume(&mut self, now: MonotonicTime) -> bool {
+        let is_allowed = (self.resumptions).try_charge_cost(now, self.interval, 2 * self.interval);
+        if is_allowed {
+            self.paused_until = MonotonicTime::ZERO;
+        }
+        is_allowed
     }
 
     /// Starts the sync that is due at `now`, and plans the next within `period_max`. A lease is due with
     /// it if a renewal is scheduled, or if the held one would not outlast the next sync by `margin`.
+    /// Without a margin, in an overload, only the end of the lease makes one due. That saves certificates,
+    /// and lets the queue spread the robots that renew together.
     pub(super) fn begin_sync(
         &mut self,
         now: MonotonicTime,
         period_max: Duration,
-        margin: Duration,
+        margin: Option<Duration>,
         outbox: &mut Outbox,
         reason: ConservativeReason,
     ) {
         if now >= self.next_renewal_at {
             self.advance_renewal(now, outbox, reason);
-            self.lease_due_at = now;
+            if margin.is_some() {
+                self.lease_due_at = now;
+            }
         }
         self.plan_sync(now, period_max);
-        let is_short = self.valid_until < self.next_sync_at + margin.max(RENEWAL_BUDGET);
+        let is_short = margin.is_some_and(|margin| {
+            self.valid_until < self.next_sync_at + margin.max(RENEWAL_BUDGET)
+        });
         if is_short && self.short_lease_backoff.get_failure_count() == 0 {
             self.lease_due_at = now;
         }
@@ -121,7 +149,9 @@ impl Schedule {
         valid_until: Option<MonotonicTime>,
     ) -> Option<MonotonicTime> {
         self.valid_until = valid_until.unwrap_or(now);
-        let ending_at = self.valid_until - RENEWAL_BUDGET;
+        (self.paused_until, self.deferral_backoff) = (MonotonicTime::ZERO, DEFERRAL_BACKOFF);
+        let ending_at = self.valid_until
+            - RENEWAL_BUDGET.max(channel.traffic.get_queue_delay() + RENEWAL_BUDGET / 3);
         let earliest = now + self.short_lease_backoff.get_delay();
         self.lease_due_at = ending_at.max(earliest);
         if self.lease_due_at < self.next_sync_at {
@@ -150,7 +180,7 @@ impl Schedule {
             .requested_renewals
             .try_charge_cost(now, self.interval, 2 * self.interval)
         {
-            let time = now + channel.sample_delay(RECOVERY_SPREAD);
+            let time = now + channel.sample_delay(channel.traffic.compute_recovery_spread());
             self.lease_due_at = self.lease_due_at.min(time);
         }
     }
@@ -212,7 +242,7 @@ mod tests {
             && now < start + 30 * interval
         {
             let (period, reason) = (Duration::from_millis(500), ConservativeReason::Starting);
-            schedule.begin_sync(now, period, Duration::ZERO, &mut Outbox::default(), reason);
+            schedule.begin_sync(now, period, None, &mut Outbox::default(), reason);
             schedule.shift_syncs(now, shift_ms);
             sync_count += 1;
             if let Some(scheduled_at) = schedule.pending_renewal_at.take() {

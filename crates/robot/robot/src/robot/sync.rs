@@ -8,8 +8,9 @@ use core::time::Duration;
 use qlease_core::radio::{GatewayMessage, Query, Request, Selection};
 use qlease_core::session::{
     CONTACT_GRANT_COUNT_MAX, Delivery, DeliveryItem, ForwardingTag, LeaseRequest,
-    POSE_PERIOD_DEFAULT, ProofSet, REQUEST_BODY_SIZE_MAX, RelayTimestamp, SYNC_PERIOD_MAX,
-    SessionReply, SessionRequest, Sync, SyncKind, TaggedProofSet, decode_unverified_reply,
+    POSE_PERIOD_DEFAULT, ProofSet, REQUEST_BODY_SIZE_MAX, RadioAdvice, RelayTimestamp,
+    SYNC_PERIOD_MAX, SessionReply, SessionRequest, Shedding, Sync, SyncKind, TaggedProofSet,
+    decode_unverified_reply,
 };
 use qlease_core::site_policy::POSE_PERIOD_RANGE_MS;
 use qlease_core::{ClockReading, GrantIndex, MonotonicTime};
@@ -18,7 +19,6 @@ use super::Robot;
 use crate::error::{DatagramError, ObjectError};
 use crate::event::TrafficClass;
 use crate::peer::{OutboundProofs, ProofScope};
-use crate::policy::{FULL_RETRY_INTERVAL, OUTAGE_REPORT_MIN};
 
 /// Covers the rounding of timestamps.
 const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
@@ -28,10 +28,7 @@ const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
 pub(super) struct SyncState {
     /// The time of the latest scheduled sync that has been sent.
     sent_sync_at: Option<MonotonicTime>,
-    /// The lease request IDs of its latest transmissions, newest first.
-    request_ids: [u32; 4],
-    /// Until then, its retries are polls.
-    next_retry_time: MonotonicTime,
+    first_retry_at: Option<MonotonicTime>,
     /// The gateway that the robot last asked for its inbox, and its primary at that time.
     inbox_gateways: Option<[usize; 2]>,
     /// The earliest time at which another change of the primary causes a sync.
@@ -48,6 +45,7 @@ impl Robot {
         if self.peers.dispute_timeout <= now
             && let (peers, mut context) = self.borrow_peers(now)
             && peers.review_disputes(&mut context)
+            && context.traffic.get_shedding() < Shedding::ExtraSyncs
         {
             self.renewal.request_urgent_renewal(now);
         }
@@ -57,7 +55,7 @@ impl Robot {
             self.renewal.handle_timeout(now, &mut self.outbox);
         }
         for (gateway, request) in core::mem::take(&mut self.renewal.lease_requests) {
-            let kind = self.select_kind(now, request.request_id);
+            let kind = self.select_kind(now);
             let lease = self.convert_request(request);
             self.send_sync(now, gateway, kind, lease);
         }
@@ -76,6 +74,7 @@ impl Robot {
             .inbox_gateways
             .is_some_and(|previous| !previous.contains(&primary))
             && self.renewal.pending_sync_at.is_none()
+            && self.renewal.channel.traffic.get_shedding() < Shedding::ExtraSyncs
             && now >= self.sync.next_failover_time
         {
             self.sync.next_failover_time = now + SYNC_PERIOD_MAX;
@@ -113,9 +112,13 @@ impl Robot {
                 link.has_address(source) && link.session.authenticate_datagram(datagram)
             })
             .ok_or(DatagramError::UnknownSession)?;
-        self.record_gateway_reply(now.monotonic);
+        let reply = decode_unverified_reply(datagram);
+        // A push can pass a full queue that drops every request.
+        if !matches!(&reply, Ok(SessionReply::Delivery(delivery)) if is_push_from_peers(delivery)) {
+            self.record_gateway_reply(now.monotonic);
+        }
         self.update_open_gateways();
-        match decode_unverified_reply(datagram)? {
+        match reply? {
             SessionReply::ContactsStored(acknowledgement) => {
                 let address = self.renewal.channel.links[gateway].address;
                 self.contact_log
@@ -152,7 +155,7 @@ impl Robot {
                 .traffic
                 .record_round_trip(gateway, round_trip);
         }
-        let (mut schedule, mut lease_reply) = (Default::default(), None);
+        let (mut schedule, mut lease_reply) = (None, None);
         for item in delivery.items {
             match item {
                 DeliveryItem::Summary(summary) => {
@@ -161,7 +164,7 @@ impl Robot {
                 DeliveryItem::Refusal(refusal) => {
                     lease_reply = Some(GatewayMessage::Refusal(refusal))
                 }
-                DeliveryItem::Schedule(advice) => schedule = advice,
+                DeliveryItem::Schedule(advice) => schedule = Some(advice),
                 DeliveryItem::Removed { peer, .. }
                     if peer == self.robot_id && self.has_only_unpinned_keys() => {}
                 DeliveryItem::ChainValues {
@@ -188,27 +191,42 @@ impl Robot {
             self.renewal.request_renewal(now);
         }
         let Some(message) = lease_reply else {
-            return Ok(());
-        };
-        match self.renewal.acknowledge_sync(gateway, &message) {
-            None => {}
-            Some(sent_at) if self.sync.request_ids.contains(&message.get_request_id()) => {
-                self.reporter.handle_acknowledgement(now);
-                let traffic = &mut self.renewal.channel.traffic;
-                // An echo from before that sync is false, and would make the robot wait for its peers.
-                if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
-                    traffic.record_fault(gateway);
-                }
-                if gateway == traffic.get_primary() {
-                    traffic.has_outages =
-                        Duration::from_millis(schedule.outage_ms.into()) >= OUTAGE_REPORT_MIN;
-                    self.renewal.shift_syncs(now, schedule.shift_ms);
+            if let Some(schedule) = schedule {
+                let previous = self.renewal.channel.traffic.get_shedding();
+                self.follow_advice(now, gateway, schedule.radio);
+                if schedule.radio.shedding < previous.max(Shedding::Precautions) {
+                    self.renewal.resume_syncs(now);
                 }
             }
-            // The reply to a poll shows that the sync was lost, and that the gateway is in reach.
-            Some(sent_at) => self.send_sync(now, gateway, create_retry(now, sent_at), None),
+            return Ok(());
+        };
+        let schedule = schedule.unwrap_or_default();
+        if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
+            self.reporter.handle_acknowledgement(now);
+            let traffic = &mut self.renewal.channel.traffic;
+            // An echo from before that sync is false, and would make the robot wait for its peers.
+            if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
+                traffic.record_fault(gateway);
+            }
+            if gateway == traffic.get_primary() {
+                traffic.record_outages(Duration::from_millis(schedule.outage_ms.into()));
+                self.renewal.shift_syncs(now, schedule.shift_ms);
+            }
+        }
+        self.follow_advice(now, gateway, schedule.radio);
+        if schedule.radio.shedding == Shedding::Certificates {
+            self.renewal.defer_download(now, &message);
         }
         self.handle_object_reply(clocks, message)
+    }
+
+    fn follow_advice(&mut self, now: MonotonicTime, gateway: usize, advice: RadioAdvice) {
+        let traffic = &mut self.renewal.channel.traffic;
+        let previous = traffic.get_shedding();
+        traffic.record_advice(now, gateway, advice);
+        if traffic.get_shedding() < previous {
+            self.peers.restart_timers();
+        }
     }
 
     fn get_pose_period(&self, now: MonotonicTime) -> Option<Duration> {
@@ -249,26 +267,22 @@ impl Robot {
         })
     }
 
-    /// Selects the kind of the sync for a lease request. A retry repeats the proofs and grants in both
-    /// directions, and most needless ones follow each other in a queue. So some retries are only polls.
-    fn select_kind(&mut self, now: MonotonicTime, request_id: u32) -> SyncKind {
-        let Some(time) = self.renewal.pending_sync_at else {
-            return SyncKind::Poll;
-        };
-        // After a roaming gap, the proofs have no time for another round trip.
-        let expects_gaps = !self.renewal.channel.traffic.get_outage_margin().is_zero();
-        let kind = if self.sync.sent_sync_at.replace(time) != Some(time) {
-            self.sync.next_retry_time = now;
-            SyncKind::Scheduled
-        } else if now >= self.sync.next_retry_time || expects_gaps {
-            self.sync.next_retry_time = now + FULL_RETRY_INTERVAL;
-            create_retry(now, time)
-        } else {
-            return SyncKind::Poll;
-        };
-        self.sync.request_ids.rotate_right(1);
-        self.sync.request_ids[0] = request_id;
-        kind
+    /// Selects the kind of the sync for a lease request.
+    fn select_kind(&mut self, now: MonotonicTime) -> SyncKind {
+        match self.renewal.pending_sync_at {
+            None => SyncKind::Poll,
+            Some(time) if self.sync.sent_sync_at.replace(time) == Some(time) => {
+                let first_retry_at = *self.sync.first_retry_at.get_or_insert(now);
+                let delay_ms = now.saturating_duration_since(first_retry_at).as_millis();
+                SyncKind::Retry {
+                    delay_ms: delay_ms.try_into().unwrap_or(u16::MAX),
+                }
+            }
+            Some(_) => {
+                self.sync.first_retry_at = None;
+                SyncKind::Scheduled
+            }
+        }
     }
 
     fn send_sync(
@@ -322,12 +336,13 @@ impl Robot {
         }
     }
 
-    fn create_sync(&self, now: MonotonicTime, gateway: usize, kind: SyncKind) -> Sync {
+    fn create_sync(&mut self, now: MonotonicTime, gateway: usize, kind: SyncKind) -> Sync {
         let spacing = self.renewal.channel.traffic.compute_sync_spacing(gateway);
         Sync {
             kind,
             timestamp: RelayTimestamp::new(now),
             spacing_ms: spacing.as_millis() as u16,
+            radio: self.renewal.channel.traffic.take_report(gateway),
             site_version: self.view.get_version().unwrap_or_default(),
             notice_version: self.peers.get_notice_version(gateway),
             table_version: self.peers.get_table_version().unwrap_or_default(),
@@ -416,11 +431,13 @@ impl Robot {
     }
 }
 
-fn create_retry(now: MonotonicTime, scheduled_at: MonotonicTime) -> SyncKind {
-    let delay_ms = now.saturating_duration_since(scheduled_at).as_millis();
-    SyncKind::Retry {
-        delay_ms: delay_ms.try_into().unwrap_or(u16::MAX),
-    }
+fn is_push_from_peers(delivery: &Delivery) -> bool {
+    delivery.items.last().is_some_and(|item| {
+        matches!(
+            item,
+            DeliveryItem::Proof(_) | DeliveryItem::Grant(_) | DeliveryItem::Exchange { .. }
+        )
+    })
 }
 
 fn compute_size(value: &impl borsh::BorshSerialize) -> usize {

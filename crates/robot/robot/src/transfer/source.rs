@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::assembly::{Assembly, Object};
 use crate::channel::Channel;
 use crate::policy::{
-    POLL_DELAY_INITIAL, REPLY_TIMEOUT, SESSION_SILENCE_COUNT, SILENCE_REQUEST_COUNT,
+    POLL_DELAY_INITIAL, REPLY_TIMEOUT_MAX, SESSION_SILENCE_COUNT, SILENCE_REQUEST_COUNT,
     STALL_POLL_DELAY_MAX, STALL_REFUSAL_COUNT,
 };
 
@@ -146,7 +146,7 @@ impl Source {
         let request = requests.find(|request| request.id == message.get_request_id())?;
         let round_trip = (!core::mem::replace(&mut request.is_answered, true)).then(|| {
             now.saturating_duration_since(request.sent_at)
-                .min(2 * REPLY_TIMEOUT.maximum)
+                .min(2 * REPLY_TIMEOUT_MAX)
         });
         let request = *request;
         self.latest_round_trip = round_trip.unwrap_or(self.latest_round_trip);

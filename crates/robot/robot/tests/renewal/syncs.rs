@@ -169,6 +169,23 @@ fn robots_send_no_more_while_the_gateways_are_silent() {
 }
 
 #[test]
+fn gateways_that_return_end_the_silence_of_all_robots_within_300_ms() {
+    for (silence_ms, has_site_change) in [(3500, false), (6250, true), (7700, false)] {
+        let mut fleet = Fleet::boot(24);
+        fleet.run_for(5000);
+        fleet.filter = Box::new(|_| false);
+        if has_site_change {
+            fleet.site.change_grants(fleet.now, [], [30]);
+        }
+        fleet.run_for(silence_ms);
+        assert_eq!(fleet.count_slow_robots(), 24);
+        fleet.filter = Box::new(|_| true);
+        fleet.run_for(298);
+        assert_eq!(fleet.count_slow_robots(), 0, "silence_ms is {silence_ms}");
+    }
+}
+
+#[test]
 fn robot_that_hears_nothing_for_600_ms_keeps_its_lease_and_its_peers() {
     let mut fleet = boot_acquainted_robots(2);
     let contacts = open_mutual_contact(&mut fleet, 1, Proximity::Near);

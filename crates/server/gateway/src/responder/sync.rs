@@ -1,7 +1,7 @@
 //! Answers syncs, and exchanges their proofs with the site's other gateways.
 
 use qlease_core::MonotonicTime;
-use qlease_core::radio::Refusal;
+use qlease_core::radio::{Refusal, Selection};
 use qlease_core::session::{
     CONTACT_GRANT_COUNT_MAX, DeliveryItem, Forwarding, ProofKind, Sync, find_forwarded_bytes,
 };
@@ -22,9 +22,12 @@ impl Responder {
         catalog: &Catalog,
         sender: &Sender,
         (sync, datagram): (Sync, &[u8]),
-        reply: Reply,
+        mut reply: Reply,
         outbox: &mut Outbox,
     ) -> Outcome {
+        if sender.is_deferred(&sync) && reply.selection == Selection::All {
+            reply.selection = Selection::Nothing;
+        }
         let mut lease_answer = None;
         let lease_result = sync.lease.as_ref().map(|lease| {
             let request =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qlease_core::session::{
     DeliveryItem, ExchangeMessage, FramePacer, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX,
-    RelayTimestamp, SYNC_PERIOD_MAX, Sync, TableRequest,
+    RelayTimestamp, SYNC_PERIOD_MAX, Schedule, Shedding, Sync, TableRequest,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
@@ -69,6 +69,8 @@ pub(super) enum NoticePushes {
     /// It repeats the notice of the gateway that delivered the proofs, which may have failed.
     Second,
     Twice,
+    /// The radio is overloaded.
+    Never,
 }
 
 /// The reply to a sync.
@@ -85,6 +87,15 @@ pub(super) struct PendingReply {
     pub(super) late_pose_duration: Duration,
 }
 
+impl PendingReply {
+    /// Adds `schedule` before the summary or the refusal, unless it is the default.
+    pub(super) fn insert_schedule(&mut self, schedule: Schedule) {
+        if schedule != Schedule::default() {
+            self.last_items.insert(0, DeliveryItem::Schedule(schedule));
+        }
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Mailbox {
     pub(super) links: Links,
@@ -95,6 +106,8 @@ pub(super) struct Mailbox {
     /// Waits for the reply to a scheduled sync.
     pub(super) table_request: Option<TableRequest>,
     spacing: Duration,
+    /// The level of the robot's latest sync, and until when it applies.
+    shedding: (Shedding, MonotonicTime),
     /// The arrival time and the timestamp of the robot's latest sync.
     last_sync: Option<(MonotonicTime, RelayTimestamp)>,
     /// How the robot's latest sync for its primary gateway arrived, and until when that counts.
@@ -133,6 +146,10 @@ impl Mailbox {
         self.notices.retain(|notice| {
             notice.first_send_time.is_none() || notice.site_version > sync.notice_version
         });
+    }
+
+    pub(super) fn record_shedding(&mut self, now: MonotonicTime, shedding: Shedding) {
+        self.shedding = (shedding, now + PRIMARY_LIFETIME);
     }
 
     pub(super) fn record_primary(&mut self, now: MonotonicTime, origin: Origin) {
@@ -371,7 +388,9 @@ impl Mailbox {
             is_repeated: pushes == NoticePushes::Twice,
         });
         let delay = NOTICE_REPEAT_DELAY * (pushes == NoticePushes::Second).into();
-        self.advance_deadline(now + delay, Urgency::Immediate);
+        if pushes != NoticePushes::Never {
+            self.advance_deadline(now + delay, Urgency::Immediate);
+        }
     }
 
     /// Pushes the notices that the robot has not acknowledged.
@@ -436,7 +455,9 @@ impl Mailbox {
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
         let repeat_time = (self.notices.iter().rfind(|notice| notice.is_repeated))
             .and_then(|notice| Some(notice.first_send_time? + NOTICE_REPEAT_DELAY))
-            .filter(|&time| time > self.last_send_time);
+            .filter(|&time| {
+                time > self.last_send_time && !self.sheds_at(time, Shedding::ExtraSyncs)
+            });
         let push_time = match self.items.len() {
             ..ITEM_COUNT_MAX => self.push_deadline,
             _ => Some(MonotonicTime::ZERO),
@@ -465,9 +486,14 @@ impl Mailbox {
         }
     }
 
+    fn sheds_at(&self, time: MonotonicTime, level: Shedding) -> bool {
+        self.shedding.0 >= level && time < self.shedding.1
+    }
+
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {
         let deadline = match urgency {
             Urgency::Immediate => now,
+            _ if self.sheds_at(now, Shedding::ExtraSyncs) => return,
             Urgency::Spaced => now.max(self.next_push_time),
             Urgency::Held => now + PUSH_DELAY_MAX,
         };

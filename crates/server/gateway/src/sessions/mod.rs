@@ -8,6 +8,7 @@
 //! never holds two sessions, so a sync locks its sender, each recipient, and its sender again. Each thread
 //! has its own queue of deadlines, so threads meet only where their robots do.
 
+mod admission;
 mod alignment;
 mod arrivals;
 mod clones;
@@ -42,6 +43,7 @@ use qlease_core::{Digest, Grant, MonotonicTime, RobotId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use self::admission::AccessPointTable;
 use self::directory::{DirectoryLock, SessionDirectory};
 use self::introductions::PathGrid;
 use self::outages::OutageEstimator;
@@ -66,6 +68,7 @@ pub(crate) struct SessionTable {
     pub(crate) listen_ip: Option<IpAddr>,
     directory: DirectoryLock,
     paths: PathGrid,
+    access_points: AccessPointTable,
     outages: OutageEstimator,
     recovery: RecoveryPush,
     /// How many of the site's deletions have had their notices queued.
@@ -81,6 +84,7 @@ impl SessionTable {
             listen_ip: None,
             directory: DirectoryLock::default(),
             paths: PathGrid::default(),
+            access_points: AccessPointTable::default(),
             outages: OutageEstimator::default(),
             recovery: RecoveryPush::default(),
             notified_deletion_count: AtomicUsize::new(0),

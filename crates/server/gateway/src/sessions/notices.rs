@@ -74,6 +74,13 @@ impl SessionTable {
                         .mailbox
                         .retract_proof(now, grant_index, has_second_gateway)
                 {
+                    let pushes = match holder
+                        .admission
+                        .defers_notices(pushes != NoticePushes::Second)
+                    {
+                        true => NoticePushes::Never,
+                        false => pushes,
+                    };
                     holder.mailbox.push_notice(now, robot, *version, pushes);
                 }
                 holder.queue_deadline(context.queue);
@@ -101,7 +108,9 @@ pub(super) fn review_notices(directory: &SessionDirectory, context: &mut Deliver
                 .iter()
                 .filter_map(|&slot| directory.lock_slot(slot))
             {
-                holder.mailbox.repeat_notices(now);
+                if !holder.admission.defers_notices(true) {
+                    holder.mailbox.repeat_notices(now);
+                }
                 holder.queue_deadline(context.queue);
             }
         }

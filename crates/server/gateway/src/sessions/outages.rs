@@ -11,9 +11,11 @@ use qlease_core::MonotonicTime;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(30);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-/// A shorter outage needs no advice, and a longer one is no roaming gap.
-pub(super) const OUTAGE_RANGE_MS: RangeInclusive<u16> = 300..=1500;
-/// The estimate is the longest outage after this share of the syncs, and at least the third longest.
+/// A first retry shows only one lost frame, and a longer outage is no roaming gap.
+pub(super) const OUTAGE_RANGE_MS: RangeInclusive<u16> = 1..=1500;
+/// Outages from this length end leases and proofs, so robots prepare for the third longest.
+const ROAMING_GAP_MS_MIN: u16 = 300;
+/// Otherwise the estimate is the longest outage after this share of the syncs.
 const IGNORED_PER_THOUSAND: u64 = 3;
 const IGNORED_COUNT_MIN: usize = 2;
 
@@ -76,8 +78,10 @@ impl Window {
             return 0;
         }
         let mut outages_ms = Vec::from_iter(self.outages_ms.iter().map(|(_, delay_ms)| *delay_ms));
-        *outages_ms
-            .select_nth_unstable_by(rank, |left, right| right.cmp(left))
-            .1
+        outages_ms.sort_unstable_by(|left, right| right.cmp(left));
+        match outages_ms[rank] {
+            ROAMING_GAP_MS_MIN.. => outages_ms[IGNORED_COUNT_MIN],
+            outage_ms => outage_ms,
+        }
     }
 }

@@ -1,14 +1,15 @@
-//! Pushes chain values at the end of a stall.
+//! The pushes at the end of a stall, an overload or a silence.
 //!
 //! Chains outlast a stall, so one datagram renews the certificate that a robot holds, before its next
-//! poll and without a download. It goes only to robots that this gateway has just refused.
+//! poll and without a download. It goes only to robots that this gateway has just refused. If the
+//! chains have ended, that datagram starts the download.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qlease_core::MonotonicTime;
-use qlease_core::session::DeliveryItem;
+use qlease_core::session::{DeliveryItem, Schedule};
 
 use super::directory::SessionDirectory;
 use super::mailbox::PendingReply;
@@ -48,10 +49,10 @@ impl RecoveryPush {
                 && let Some((refused_at, site_version)) = session.last_refusal.take()
                 && now < refused_at + REFUSAL_LIFETIME
                 && session.check_grant(&catalog.site) == Ok(None)
-                && let Some(offer) = catalog.find_offer_of_version(site_version)
-                && offer.refresh_time >= stall_end
             {
-                let links = offer.iter_links().collect();
+                let offer = catalog.find_offer_of_version(site_version);
+                let offer = offer.filter(|offer| offer.refresh_time >= stall_end);
+                let links = Vec::from_iter(offer.into_iter().flat_map(|offer| offer.iter_links()));
                 let reply = PendingReply {
                     last_items: vec![DeliveryItem::ChainValues {
                         site_version,
@@ -72,6 +73,29 @@ impl RecoveryPush {
         }
         let end = slots.end.min(slots.start + DELIVERY_COUNT_MAX as u32);
         std::mem::replace(&mut slots.start, end)..end
+    }
+}
+
+/// Tells the robots in `slots`, which admission or a silence has paused, to sync at once.
+pub(super) fn resume_robots(
+    directory: &SessionDirectory,
+    context: &mut DeliveryContext,
+    slots: &[u32],
+) {
+    for mut session in slots.iter().filter_map(|&slot| directory.lock_slot(slot)) {
+        let schedule = Schedule {
+            radio: session.admission.resume_robot(),
+            ..Schedule::default()
+        };
+        session
+            .mailbox
+            .record_shedding(context.now, schedule.radio.shedding);
+        let reply = PendingReply {
+            last_items: vec![DeliveryItem::Schedule(schedule)],
+            ..PendingReply::default()
+        };
+        session.send_deliveries(context, Some(reply));
+        session.queue_deadline(context.queue);
     }
 }
 

@@ -12,8 +12,8 @@ use smallvec::SmallVec;
 
 use crate::AddressPair;
 
-/// How long after its last session datagram a robot's address is used: three idle syncs.
-pub(super) const ADDRESS_LIFETIME: Duration = Duration::from_secs(25);
+/// How long after its last session datagram a robot's address is used: two idle syncs.
+pub(super) const ADDRESS_LIFETIME: Duration = Duration::from_secs(15);
 
 /// The most routes of a session, which bounds the copies of a delivery that a compromised robot gets.
 pub(super) const ROUTE_COUNT_MAX: usize = 4;

@@ -6,10 +6,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{EncodedItems, SessionHeader, SessionKey};
+use qlease_core::session::{EncodedItems, RelayTimestamp, SessionHeader, SessionKey, Sync};
 use qlease_core::status::Report;
 use qlease_core::{Digest, Grant, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
+use super::admission::RobotAdmission;
 use super::alignment::SendTimeFilter;
 use super::arrivals::SendLog;
 use super::clones::CloneDetector;
@@ -49,6 +50,15 @@ pub(crate) struct Sender {
     pub(crate) removal_version: Option<SiteVersion>,
     pub(super) address: AddressPair,
     pub(crate) route: RouteShare,
+    deferral_limit: Option<RelayTimestamp>,
+}
+
+impl Sender {
+    /// Returns whether the robot's channel has no room for a certificate in the reply to `sync`.
+    pub(crate) fn is_deferred(&self, sync: &Sync) -> bool {
+        self.deferral_limit
+            .is_some_and(|limit| sync.timestamp.compute_age_at(limit).is_some())
+    }
 }
 
 /// The part of the sessions' state that belongs to one thread.
@@ -113,6 +123,7 @@ pub(super) struct Session {
     pub(super) removed_path: Option<Path>,
     pub(super) unmatched: UnmatchedDetections,
     pub(super) send_time_filter: SendTimeFilter,
+    pub(super) admission: RobotAdmission,
 }
 
 impl Session {
@@ -152,6 +163,7 @@ impl Session {
             removed_path: None,
             unmatched: UnmatchedDetections::default(),
             send_time_filter: SendTimeFilter::default(),
+            admission: RobotAdmission::default(),
         }
     }
 
@@ -220,6 +232,7 @@ impl Session {
             removal_version,
             address,
             route,
+            deferral_limit: self.admission.find_deferral_limit(now),
         })
     }
 

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofSet, Schedule, Sync, SyncItem,
-    SyncKind, TaggedProofSet,
+    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofSet, Schedule, Shedding, Sync,
+    SyncItem, SyncKind, TaggedProofSet,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
@@ -17,6 +17,7 @@ use super::introductions::Path;
 use super::links::StoredProof;
 use super::mailbox::{Origin, PendingReply};
 use super::outages::OUTAGE_RANGE_MS;
+use super::recovery::resume_robots;
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
 use crate::prefetch::prefetch_value;
@@ -52,7 +53,7 @@ enum Receipt {
 
 impl SessionTable {
     /// Applies a sync that `sender` has sent to this gateway, and replies with `lease_answer`. Returns
-    /// whether its items and proofs were within the rate limit.
+    /// whether its items and proofs were admitted and within the rate limit.
     pub(crate) fn apply_sync(
         &self,
         context: &mut DeliveryContext,
@@ -80,11 +81,21 @@ impl SessionTable {
             session.last_refusal = is_refused.then_some((now, sync.site_version));
         }
         session.sync_route_index = sender.route.index;
+        let (robot, previous_advice) = (
+            (session.slot, session.grant_index),
+            session.admission.get_advice(),
+        );
+        if !(session.admission).admit_sync(context, &self.access_points, robot, sender, &sync) {
+            return false;
+        }
+        let radio = session.admission.get_advice();
         session.mailbox.record_sync(now, &sync);
+        session.mailbox.record_shedding(now, radio.shedding);
         let set = sync.proofs.take().map(|tagged| tagged.set);
         let set = set.filter(|_| is_within_limit && sender.removal_version.is_none());
         let is_scheduled = matches!(sync.kind, SyncKind::Scheduled | SyncKind::Retry { .. });
-        if is_scheduled {
+        // A retry behind a queue shows no loss.
+        if is_scheduled && radio.shedding == Shedding::Nothing {
             self.record_arrival(now, &mut session, sync.kind);
         }
         if set.as_ref().map_or(is_scheduled, |set| set.is_primary) {
@@ -102,14 +113,23 @@ impl SessionTable {
         if let Some(set) = &set {
             self.apply_set(&directory, context, &mut session, set, Origin::Direct);
         }
-        let reply = PendingReply {
+        let mut reply = PendingReply {
             last_items: Vec::from_iter(lease_answer),
             ..PendingReply::default()
         };
-        if is_scheduled {
+        let schedule = Schedule {
+            radio,
+            ..Schedule::default()
+        };
+        // The robot would otherwise send extra syncs until its next scheduled one.
+        let begins_shedding = previous_advice.shedding < Shedding::ExtraSyncs
+            && radio.shedding >= Shedding::ExtraSyncs;
+        if is_scheduled && radio.shedding < Shedding::Proofs {
             let has_pose = set.is_some_and(|set| set.pose.is_some());
+            let reply = (reply, schedule);
             self.reply_with_inbox(context, &mut session, sender, (&sync, has_pose), reply);
-        } else if sync.kind == SyncKind::Poll || !reply.last_items.is_empty() {
+        } else if sync.kind != SyncKind::Extra || !reply.last_items.is_empty() || begins_shedding {
+            reply.insert_schedule(schedule);
             session.send_deliveries(context, Some(reply));
         }
         if let Some(log) = directory
@@ -119,6 +139,9 @@ impl SessionTable {
             log.reopen(now, &mut session, Origin::Direct);
         }
         session.queue_deadline(context.queue);
+        let resumed_slots = session.admission.take_resumed_robots(now);
+        drop(session);
+        resume_robots(&directory, context, &resumed_slots);
         is_within_limit
     }
 
@@ -146,6 +169,8 @@ impl SessionTable {
         }
         if set.is_primary && session.forwarded_sets.is_newest(set.sequence) {
             session.mailbox.record_primary(now, Origin::Forwarded);
+            let slot = session.slot;
+            session.admission.record_forwarded_sync(now, slot);
         }
         self.apply_set(&directory, context, &mut session, &set, Origin::Forwarded);
         if let Some(log) = directory.find_log(session.grant_index) {
@@ -259,7 +284,7 @@ impl SessionTable {
         session: &mut Session,
         sender: &Sender,
         (sync, has_pose): (&Sync, bool),
-        mut reply: PendingReply,
+        (mut reply, mut schedule): (PendingReply, Schedule),
     ) {
         let (now, is_retry) = (context.now, sync.kind != SyncKind::Scheduled);
         if let Some(earlier_reply) = session.mailbox.take_held_reply() {
@@ -274,10 +299,7 @@ impl SessionTable {
         };
         session.mailbox.end_last_reply(is_repeated);
         session.mailbox.links.remove_unused_links(now);
-        let mut schedule = Schedule {
-            shift_ms: 0,
-            outage_ms: self.outages.estimate_outage_ms(now),
-        };
+        schedule.outage_ms = self.outages.estimate_outage_ms(now);
         let period = compute_pose_period(context.catalog);
         if let Some(path) = session.path.as_ref().filter(|_| has_pose) {
             let horizon = HORIZON_PERIOD_COUNT * period + HORIZON_MARGIN;
@@ -291,9 +313,7 @@ impl SessionTable {
                 schedule.shift_ms = compute_shift_ms(site_time, period, path.get_position_m());
             }
         }
-        if schedule != Schedule::default() {
-            reply.last_items.insert(0, DeliveryItem::Schedule(schedule));
-        }
+        reply.insert_schedule(schedule);
         reply.has_inbox = true;
         if is_retry || reply.introductions.is_empty() {
             session.send_deliveries(context, Some(reply));

@@ -16,6 +16,7 @@ mod renewal;
 mod routes;
 mod scripted_fleet;
 mod sessions;
+mod shedding;
 mod signers;
 mod standby;
 mod synchronization;

@@ -34,7 +34,7 @@ fn send_request(fleet: &mut ScriptedFleet, route: Route, request: &SessionReques
 fn list_delivery_ports(routes: &[Route]) -> Vec<u16> {
     let mut fleet = ScriptedFleet::new(2);
     // The route of the fleet's initial sync expires.
-    fleet.harness.advance_time(25_000);
+    fleet.harness.advance_time(15_000);
     for &route in routes {
         send_request(&mut fleet, route, &SessionRequest::Sync(Sync::default()));
     }

@@ -1,6 +1,7 @@
 //! Scripted robots with sessions. Robot `i` has the grant index and the source port `i`.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ml_kem::ml_kem_512::DecapsulationKey;
 use ml_kem::{Decapsulate, KeyExport};
@@ -8,8 +9,8 @@ use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::radio::{GatewayMessage, Selection};
 use qlease_core::session::{
     Delivery, DeliveryItem, HandshakeReply, Hello, KeyProof, LeaseRequest, PeerName, ProofItem,
-    ProofKind, ProofSet, ProofStamp, SessionHeader, SessionKey, SessionReply, SessionRequest, Sync,
-    SyncKind, TableReply, TaggedProofSet, decode_unverified_reply,
+    ProofKind, ProofSet, ProofStamp, RelayTimestamp, SessionHeader, SessionKey, SessionReply,
+    SessionRequest, Sync, SyncKind, TableReply, TaggedProofSet, decode_unverified_reply,
 };
 use qlease_core::{Epoch, Grant, GrantIndex};
 use qlease_fixtures::{TestCluster, create_grant};
@@ -25,6 +26,8 @@ pub(crate) struct ScriptedFleet {
     pub(crate) sessions: Vec<(SessionKey, SessionHeader)>,
     /// The fields of each sync apart from its proofs.
     pub(crate) template: Sync,
+    /// How long before its arrival each sync was sent.
+    pub(crate) uplink_delay: Duration,
     /// The sequence of the last proof set.
     pub(crate) sequence: u32,
     /// The datagrams for the other gateway.
@@ -56,6 +59,7 @@ impl ScriptedFleet {
         let mut fleet = Self {
             harness,
             sessions: Vec::new(),
+            uplink_delay: Duration::ZERO,
             template: Sync::default(),
             sequence: 0,
             forwarded: Vec::new(),
@@ -64,7 +68,14 @@ impl ScriptedFleet {
         for index in 0..robot_count {
             let session = fleet.open_session(index, index).unwrap();
             fleet.sessions.push(session);
-            fleet.send_sync(index, Sync::default());
+            let timestamp = RelayTimestamp::new(fleet.harness.now);
+            fleet.send_sync(
+                index,
+                Sync {
+                    timestamp,
+                    ..Sync::default()
+                },
+            );
         }
         fleet
     }
@@ -152,6 +163,7 @@ impl ScriptedFleet {
                 tags: Vec::new(),
                 set,
             }),
+            timestamp: RelayTimestamp::new(self.harness.now - self.uplink_delay),
             ..self.template.clone()
         }
     }

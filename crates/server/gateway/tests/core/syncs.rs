@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use qlease_core::session::ProofKind::{Answer, Refresh, Request, Retransmission};
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofStamp, RelayTimestamp, Sync, SyncItem,
-    SyncKind,
+    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofStamp, Sync, SyncItem, SyncKind,
 };
 use qlease_core::{Grant, GrantIndex, SiteVersion};
 use qlease_fixtures::create_grant;
@@ -160,7 +159,7 @@ fn start_of_an_exchange_gives_both_robots_a_public_key_once_and_its_last_proof_i
 #[test]
 fn delivery_has_the_senders_stamp_and_echoes_the_recipients_timestamp() {
     let mut fleet = ScriptedFleet::new(2);
-    fleet.template.timestamp = RelayTimestamp::new(fleet.harness.now - Duration::from_millis(7));
+    fleet.uplink_delay = Duration::from_millis(7);
     fleet.send_items(0, []);
     let expected = ProofStamp {
         time_ms: 1,
@@ -286,7 +285,7 @@ fn flooding_sender_is_limited_and_displaces_no_proof_or_renewal() {
 #[test]
 fn proofs_for_the_sender_or_an_absent_robot_are_dropped() {
     let mut fleet = ScriptedFleet::new(2);
-    fleet.assert_deliveries(25_000, &[]);
+    fleet.assert_deliveries(15_000, &[]);
     fleet.send_items(0, [0, 1, 9].map(|peer| create_proof_item(peer, Request)));
     fleet.assert_deliveries(1000, &[]);
 }
@@ -302,11 +301,11 @@ fn outage_is_reported_once_three_robots_have_had_one_and_one_robot_counts_once()
         (2, 2000, "2: "),
         (3, 500, "3: Outage 500"),
     ] {
-        fleet.take_deliveries(2100);
+        fleet.take_deliveries(900);
         fleet.send_kind(robot, SyncKind::Retry { delay_ms });
         fleet.assert_deliveries(0, &[expected]);
     }
-    fleet.take_deliveries(20_000);
+    fleet.take_deliveries(26_000);
     fleet.send_kind(0, SyncKind::Scheduled);
     fleet.assert_deliveries(0, &["0: "]);
 }

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
+use qlease_core::session::AccessPointId;
 use qlease_core::{ClockReading, GrantTable, TrustBundle};
 
 use super::application::Application;
@@ -215,6 +216,11 @@ impl SimulatedRobot {
         }
         link.reach = reach;
         self.set_power(context, now, power);
+        // An agent reads the BSSID of its association.
+        if let (Some(application), Some(_)) = (&mut self.application, link.station) {
+            let access_point = AccessPointId::from_name(&link.access_point.to_le_bytes());
+            application.core.set_access_point(access_point);
+        }
     }
 
     fn schedule_transition(&mut self, period: &Range<RunTime>, after: RunTime) {

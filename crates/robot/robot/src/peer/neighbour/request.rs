@@ -10,12 +10,12 @@
 //! The state decides only what the robot sends. No transition begins or ends trust.
 
 use qlease_core::MonotonicTime;
-use qlease_core::session::{ProofKind, SYNC_PERIOD_MAX};
+use qlease_core::session::{ProofKind, SYNC_PERIOD_MAX, Shedding};
 
 use super::{Neighbour, Proximity};
 use crate::peer::cache::PeerCache;
 use crate::peer::context::PeerContext;
-use crate::policy::{REPAIR_MARGIN, REQUEST_TIMEOUT};
+use crate::policy::REPAIR_MARGIN;
 
 #[derive(Clone, Copy)]
 pub(in crate::peer) enum RequestState {
@@ -64,7 +64,9 @@ impl Neighbour {
         context: &PeerContext<'_>,
         cache: &PeerCache,
     ) -> Option<PlannedRequest> {
-        if !self.needs_proofs() || context.is_shedding() {
+        if !self.needs_proofs()
+            || context.traffic.get_shedding() >= self.get_request_shedding(cache)
+        {
             return None;
         }
         let (due_at, late_gateway) = match self.request {
@@ -95,8 +97,9 @@ impl Neighbour {
             RequestState::Idle { not_before } => {
                 let repair_at = self.proof_deadline - REPAIR_MARGIN;
                 // A proof that was fresh during this contact should have had a successor.
-                let late_gateway = (self.needed_at + SYNC_PERIOD_MAX < repair_at)
-                    .then(|| context.traffic.get_primary());
+                let late_gateway = (self.needed_at + SYNC_PERIOD_MAX < repair_at
+                    && !context.traffic.has_recent_overload(context.now))
+                .then(|| context.traffic.get_primary());
                 (not_before.max(self.needed_at).max(repair_at), late_gateway)
             }
         };
@@ -115,6 +118,26 @@ impl Neighbour {
             gateway,
             late_gateway,
         })
+    }
+
+    /// Returns the level at which the robot sends this peer no request.
+    fn get_request_shedding(&self, cache: &PeerCache) -> Shedding {
+        let is_approaching = self
+            .contact
+            .is_some_and(|contact| contact.proximity == Proximity::Approaching);
+        match (self.get_pair_key(cache), is_approaching) {
+            (Some(_), true) => Shedding::Precautions,
+            (Some(_), false) => Shedding::ExtraSyncs,
+            (None, _) => self.get_proof_shedding(),
+        }
+    }
+
+    /// Returns the level at which the robot sends this peer nothing.
+    pub(in crate::peer) fn get_proof_shedding(&self) -> Shedding {
+        match self.contact {
+            Some(contact) if contact.proximity == Proximity::Approaching => Shedding::FarProofs,
+            _ => Shedding::Proofs,
+        }
     }
 
     /// Returns the rank and the due time of a contact that lacks a pair key.
@@ -166,8 +189,8 @@ impl Neighbour {
         };
         // A notice is probably true. An exchange is large, so it backs off at once.
         let skipped_count = match (self.has_notice(), is_exchange) {
-            (true, _) => REQUEST_TIMEOUT.backoff_threshold + 2,
-            (false, true) => REQUEST_TIMEOUT.backoff_threshold,
+            (true, _) => context.traffic.get_retry_policy().peer_timeout_count + 2,
+            (false, true) => context.traffic.get_retry_policy().peer_timeout_count,
             (false, false) => 0,
         };
         let duration = context

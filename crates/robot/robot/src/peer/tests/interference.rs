@@ -183,7 +183,16 @@ fn replayed_proof_invalidates_no_application_message() {
 
 #[test]
 fn robot_leaves_a_gateway_that_withholds_and_returns_only_once_it_delivers() {
-    let mut site = Site::with_trusted_pair(2);
+    check_withholding_gateway(Site::with_trusted_pair(2), 3);
+    let mut one_sided = Site::new(2);
+    one_sided.begin_contact(0, 1);
+    one_sided.advance_ms(100);
+    check_withholding_gateway(one_sided, 15);
+}
+
+/// The second gateway withholds for `return_s` at the end. A peer without a contact learns of that only
+/// from retransmissions, which are 2 s apart.
+fn check_withholding_gateway(mut site: Site, return_s: u64) {
     let run_and_list_gateways = |site: &mut Site, duration_s: u64| {
         for step in 0..100 * duration_s {
             if step == 100 * (duration_s - 3) {
@@ -201,7 +210,7 @@ fn robot_leaves_a_gateway_that_withholds_and_returns_only_once_it_delivers() {
     assert!(site.sent.iter().all(|sent| sent.gateway == 1));
     // A loss causes a retransmission through the first gateway, which works again.
     site.filter = Box::new(|message| message.gateway == 0);
-    run_and_list_gateways(&mut site, 3);
+    run_and_list_gateways(&mut site, return_s);
     site.filter = Box::new(|_| true);
     assert_eq!(run_and_list_gateways(&mut site, 5), [true, false]);
 }
@@ -303,18 +312,5 @@ fn retransmissions_of_two_peers_change_the_primary_gateway_and_those_of_one_do_n
             site.robots[0].renewal.channel.traffic.get_primary(),
             expected
         );
-    }
-}
-
-/// The peer gets too few retransmissions to leave its gateway, so each of its proofs needs one.
-#[test]
-fn one_sided_contact_stays_trusted_while_the_gateway_of_the_peer_withholds() {
-    let mut site = Site::new(2);
-    site.begin_contact(0, 1);
-    site.advance_ms(100);
-    site.filter = Box::new(|message| message.gateway == 1);
-    for _ in 0..3000 {
-        site.advance_ms(10);
-        site.assert_trust(0, 1);
     }
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use qlease_core::Digest;
-use qlease_core::session::{DeliveryItem, ExchangeMessage, ProofKind};
+use qlease_core::session::{
+    DeliveryItem, ExchangeMessage, ProofKind, QueueDelay, RadioAdvice, Shedding,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
@@ -303,17 +305,17 @@ fn full_cache_evicts_neither_contacts_nor_recent_peers() {
 }
 
 #[test]
-fn robot_that_loses_its_lease_behind_a_queue_only_sends_refreshes() {
-    for (link_delay_ms, expects_requests) in [(5, true), (100, false)] {
+fn robot_only_sends_refreshes_if_both_gateways_report_an_overload() {
+    for (overloaded_count, expects_requests) in [(0, true), (1, true), (2, false)] {
         let mut site = Site::with_trusted_pair(2);
-        (site.link_delay, site.lease_duration) =
-            (Duration::from_millis(link_delay_ms), Duration::from_secs(3));
-        for gateway in [0, 1].repeat(20) {
-            site.robots[0]
-                .renewal
-                .channel
-                .traffic
-                .record_round_trip(gateway, site.link_delay);
+        site.lease_duration = Duration::from_secs(3);
+        let traffic = &mut site.robots[0].renewal.channel.traffic;
+        for _ in 0..overloaded_count {
+            let advice = RadioAdvice {
+                shedding: Shedding::ExtraSyncs,
+                queue_delay: QueueDelay::new(Duration::from_millis(200)),
+            };
+            traffic.record_advice(site.now.monotonic, traffic.get_primary(), advice);
         }
         site.renew_lease(0);
         site.advance_ms(3000);

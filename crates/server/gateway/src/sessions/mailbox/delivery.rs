@@ -5,7 +5,7 @@ use std::time::Duration;
 use qlease_core::radio::Membership;
 use qlease_core::session::{
     DeliveredProof, DeliveryItem, EncodedItems, PeerName, ProofKind, RelayTimestamp,
-    SYNC_PERIOD_MAX,
+    SYNC_PERIOD_MAX, Shedding,
 };
 use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
 
@@ -70,6 +70,7 @@ impl Mailbox {
             notice.first_send_time.get_or_insert(now);
             !notice.is_expired(now)
         });
+        let has_proofs = !self.sheds_at(now, Shedding::Proofs);
         let mut writer = DeliveryWriter {
             now,
             catalog,
@@ -83,14 +84,16 @@ impl Mailbox {
             send_datagram: |items: &EncodedItems| send_delivery(echo, items),
         };
         // A proof may need the pair key of an exchange, which needs the grant.
-        for (peer, link) in self.links.iter_links() {
+        for (peer, link) in self.links.iter_links().filter(|_| has_proofs) {
             writer.write_grant(peer, link);
         }
         for item in std::mem::take(&mut self.items) {
             writer.write_item(&item);
         }
         for (peer, link) in self.links.iter_links() {
-            writer.write_proof(peer, link);
+            if has_proofs {
+                writer.write_proof(peer, link);
+            }
             link.is_deferred = false;
             if reply.has_inbox && std::mem::take(&mut link.is_pose_expected) {
                 self.missing_pose_count -= 1;
@@ -106,6 +109,13 @@ impl Mailbox {
         if !reply.introductions.is_empty() {
             let peers = reply.introductions.iter().map(|(peer, _)| *peer);
             writer.write_item(&DeliveryItem::Introductions(peers.collect()));
+        }
+        // The schedule belongs to the summary or the refusal, so they share a datagram.
+        let sizes = reply.last_items.iter().map(borsh::object_length);
+        if !writer.items.as_bytes().is_empty()
+            && sizes.flatten().sum::<usize>() > writer.items.get_free_size()
+        {
+            writer.flush_items();
         }
         reply
             .last_items

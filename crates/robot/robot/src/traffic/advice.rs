@@ -1,0 +1,124 @@
+//! The robot's side of admission: what it reports, and which advice it follows.
+//!
+//! Any gateway may lie. So the robot sheds its proofs only if all gateways that answer report an
+//! overload. It asks them by changing its primary, which costs no frame, and stays at one that denies it.
+
+use core::time::Duration;
+
+use qlease_core::MonotonicTime;
+use qlease_core::session::{
+    AccessPointId, QueueDelay, RadioAdvice, RadioReport, SYNC_PERIOD_MAX, Shedding,
+};
+use qlease_core::timing::RENEWAL_BUDGET;
+
+use super::TrafficControl;
+use crate::policy::{
+    IDLE_ROUND_TRIP_MAX, OUTAGE_MARGIN_MAX, OVERLOAD_QUERY_COUNT_MAX, OVERLOAD_REPORT_LIFETIME,
+    RECOVERY_SPREAD,
+};
+
+impl TrafficControl {
+    /// Another access point, or another network, can have another round trip without a queue.
+    pub(crate) fn set_access_point(&mut self, access_point: AccessPointId) {
+        if core::mem::replace(&mut self.access_point, access_point) != access_point {
+            for estimate in &mut self.estimates {
+                estimate.base_round_trip = None;
+            }
+        }
+    }
+
+    /// Returns the report of a sync to `gateway`. A sample from another would be outdated at its turn.
+    pub(crate) fn take_report(&mut self, gateway: usize) -> RadioReport {
+        let queue_delay = self
+            .estimates
+            .get(gateway)
+            .map(|estimate| estimate.queue_delay);
+        let primary = self.get_primary();
+        for (index, estimate) in self.estimates.iter_mut().enumerate() {
+            if index == gateway || index != primary {
+                estimate.queue_delay = Duration::ZERO;
+            }
+        }
+        RadioReport {
+            access_point: self.access_point,
+            queue_delay: QueueDelay::new(queue_delay.unwrap_or_default()),
+        }
+    }
+
+    pub(crate) fn record_advice(
+        &mut self,
+        now: MonotonicTime,
+        gateway: usize,
+        advice: RadioAdvice,
+    ) {
+        let is_overloaded = advice.shedding >= Shedding::ExtraSyncs;
+        let queue_delay = advice.queue_delay.to_duration();
+        let estimate = &mut self.estimates[gateway];
+        estimate.unanswered_query_count = 0;
+        if is_overloaded {
+            estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
+        }
+        if gateway != self.get_primary() {
+            self.shedding = self.shedding.min(advice.shedding);
+            return;
+        }
+        let mut others = self.open_gateways.iter().copied();
+        let unasked = others.find(|&other| now >= self.estimates[other].overloaded_until);
+        let previous = self.shedding;
+        (self.shedding, self.queue_delay) = (advice.shedding, queue_delay);
+        if is_overloaded && unasked.is_none() {
+            return;
+        }
+        // One gateway's word counts only as far as the robot's own round trip supports it.
+        let supported_delay = 2 * (self.estimates[gateway].queue_delay + IDLE_ROUND_TRIP_MAX);
+        self.queue_delay = queue_delay.min(supported_delay);
+        if is_overloaded {
+            self.preferred_gateway = unasked.unwrap_or(gateway);
+            let miss_count = self.estimates[gateway].miss_count;
+            let estimate = &mut self.estimates[self.preferred_gateway];
+            estimate.miss_count = estimate.miss_count.min(miss_count);
+            estimate.unanswered_query_count += 1;
+            if estimate.unanswered_query_count > OVERLOAD_QUERY_COUNT_MAX {
+                estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
+            }
+            self.shedding = match queue_delay <= supported_delay && self.has_queue(gateway) {
+                // A level that all gateways have confirmed lasts while the robot asks again.
+                _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
+                true => Shedding::ExtraSyncs,
+                false => Shedding::Precautions,
+            };
+        } else {
+            self.queue_delay = self.queue_delay.min(RENEWAL_BUDGET);
+        }
+    }
+
+    /// Returns whether the primary gateway has recently reported an overload, which explains a missing proof.
+    pub(crate) fn has_recent_overload(&self, now: MonotonicTime) -> bool {
+        let primary = self.estimates.get(self.get_primary());
+        primary.is_some_and(|estimate| now < estimate.overloaded_until)
+    }
+
+    pub(crate) fn get_shedding(&self) -> Shedding {
+        self.shedding
+    }
+
+    /// Returns how long a queue can delay a reply, according to the primary gateway.
+    pub(crate) fn get_queue_delay(&self) -> Duration {
+        self.queue_delay
+    }
+
+    /// Returns the time over which a whole site's downloads are spread. A queue shows a slow channel.
+    pub(crate) fn compute_recovery_spread(&self) -> Duration {
+        (RECOVERY_SPREAD + 8 * self.queue_delay).min(SYNC_PERIOD_MAX)
+    }
+
+    /// Records the longest recent outage of the site's robots. A longer one than that can follow.
+    pub(crate) fn record_outages(&mut self, outage: Duration) {
+        self.outage_margin = (outage * 3 / 2).min(OUTAGE_MARGIN_MAX);
+    }
+
+    /// Returns the outage that leases and proofs should outlast.
+    pub(crate) fn get_outage_margin(&self) -> Duration {
+        self.outage_margin * u32::from(self.shedding == Shedding::Nothing)
+    }
+}

@@ -1,0 +1,245 @@
+//! Admission: decides what each robot omits while its channel is full. It needs no configured budget.
+//!
+//! Every sync yields a sample of the queueing delay, and [`access_point`] combines those of a channel.
+//! Each [`Shedding`] level has a threshold on their recent peak, so the least valuable traffic yields to
+//! the shortest queue. `journal/admission.md` has the measurements.
+//!
+//! A robot's own samples bound the delay that applies to it. So robots that lie about their delay or
+//! their access point make no other shed, unless that one is behind a queue too.
+
+mod access_point;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_core::radio::Selection;
+use qlease_core::session::{
+    AccessPointId, QueueDelay, RadioAdvice, RelayTimestamp, SYNC_PERIOD_MAX, Shedding, Sync,
+    SyncKind,
+};
+use qlease_core::{GrantIndex, MonotonicTime};
+
+pub(super) use self::access_point::AccessPointTable;
+use self::access_point::{AccessPoint, IDLE_PEAK_MAX, OVERLOAD_DELAY};
+use super::{DeliveryContext, Sender};
+
+/// A shorter delay is within the jitter of a healthy radio.
+const QUEUE_DELAY_MIN: Duration = Duration::from_millis(50);
+/// The peak delay from which each level applies. After an overload, each robot has its own threshold
+/// between that and the next lower one, so that the load changes gradually.
+const THRESHOLDS: [(Shedding, Duration); 4] = [
+    (Shedding::Precautions, QUEUE_DELAY_MIN),
+    (Shedding::ExtraSyncs, OVERLOAD_DELAY),
+    (Shedding::FarProofs, Duration::from_millis(135)),
+    (Shedding::Proofs, Duration::from_millis(150)),
+];
+/// A robot that sheds its proofs gets no certificate if its sync was this late. That leaves room in a
+/// queue of 250 ms, and a later certificate would follow the end of its lease anyway.
+const DEFERRAL_UPLINK_DELAY: Duration = Duration::from_millis(170);
+/// The same for the access point's delay, which also shows a queue that only the downlink has.
+const DEFERRAL_DELAY: Duration = Duration::from_millis(440);
+/// The least time between two samples of one robot, so that its retries do not outweigh other robots.
+const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(300);
+/// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
+const CLOCK_DRIFT_DIVISOR: u32 = 1000;
+
+/// The state of admission in one session.
+#[derive(Debug, Default)]
+pub(super) struct RobotAdmission {
+    access_point: Option<(AccessPointId, Arc<AccessPoint>)>,
+    uplink: Option<UplinkDelay>,
+    /// Newest first.
+    samples: [QueueDelay; 3],
+    next_sample_time: MonotonicTime,
+    advice: RadioAdvice,
+    /// When a sync that has had a reply last arrived, here or at another gateway.
+    served_at: MonotonicTime,
+}
+
+/// The one-way delay of a robot's latest sync, above the lowest.
+#[derive(Clone, Copy, Debug)]
+struct UplinkDelay {
+    /// The process whose clock made `timestamp`.
+    instance_id: u32,
+    timestamp: RelayTimestamp,
+    arrival_time: MonotonicTime,
+    excess: Duration,
+}
+
+impl UplinkDelay {
+    /// Predicts the timestamp of a sync that arrives at `now` with the lowest delay.
+    fn predict_timestamp(self, now: MonotonicTime) -> RelayTimestamp {
+        let elapsed = now.saturating_duration_since(self.arrival_time);
+        (self.timestamp).add_duration(elapsed + self.excess - elapsed / CLOCK_DRIFT_DIVISOR)
+    }
+}
+
+impl RobotAdmission {
+    /// Returns the advice for the robot's latest sync.
+    pub(super) fn get_advice(&self) -> RadioAdvice {
+        self.advice
+    }
+
+    /// Takes the sample of a `sync` from the session in `slot`, and updates the advice.
+    ///
+    /// Returns whether the sync is served. A retry is not while the previous reply is still in the
+    /// queue, because retries would turn a short queue into an overload.
+    pub(super) fn admit_sync(
+        &mut self,
+        context: &DeliveryContext,
+        table: &AccessPointTable,
+        (slot, grant_index): (u32, GrantIndex),
+        sender: &Sender,
+        sync: &Sync,
+    ) -> bool {
+        let now = context.now;
+        let sample = self.measure_delay(now, sender, sync);
+        let id = sync.radio.access_point;
+        if let Some((_, previous)) = self.access_point.take_if(|(held, _)| *held != id) {
+            previous.remove_member(slot);
+            (self.samples, self.advice) = Default::default();
+        }
+        let (_, access_point) = self.access_point.get_or_insert_with(|| {
+            let access_point = table.find_or_insert(id);
+            access_point.insert_member(slot);
+            (id, access_point)
+        });
+        // All robots have been out of reach, and by now send only their scheduled syncs.
+        let ends_silence = matches!(sync.kind, SyncKind::Retry { delay_ms }
+            if Duration::from_millis(delay_ms.into()).min(access_point.compute_sample_age(now)) >= SYNC_PERIOD_MAX);
+        if now >= self.next_sample_time {
+            self.next_sample_time = now + ROBOT_SAMPLE_SPACING;
+            self.samples.rotate_right(1);
+            access_point.record_sample(now, context.catalog.site.get_version(), sample);
+            if ends_silence {
+                access_point.pause_all_members();
+            }
+        }
+        self.samples[0] = QueueDelay::new(sample);
+
+        let estimate = access_point.get_estimate();
+        let samples = self.samples.map(QueueDelay::to_duration);
+        let [lowest, highest] =
+            [Ord::min, Ord::max].map(|select| samples.into_iter().fold(samples[0], select));
+        let delay_max = match self.advice.shedding {
+            Shedding::Nothing | Shedding::Precautions => 2 * highest + IDLE_PEAK_MAX,
+            _ => Duration::MAX,
+        };
+        let peak_delay = estimate.get_peak_delay().clamp(lowest, delay_max);
+        let shedding = if sender.is_deferred(sync) {
+            Shedding::Certificates
+        } else {
+            // Scheduled syncs restore the proofs, or all robots would request them at once.
+            let is_probe = estimate.is_idle && peak_delay > lowest;
+            let level_max = [Shedding::Proofs, Shedding::ExtraSyncs][usize::from(is_probe)];
+            let dither =
+                grant_index.0.wrapping_mul(157) as u8 * u8::from(estimate.has_recent_overload);
+            select_level(peak_delay, dither).min(level_max)
+        };
+        access_point.set_paused(slot, shedding >= Shedding::Proofs);
+        let queue_delay = peak_delay.max(estimate.get_delay().min(delay_max));
+        self.advice = RadioAdvice {
+            shedding,
+            queue_delay: QueueDelay::new(queue_delay),
+        };
+
+        let delay = self
+            .uplink
+            .map_or(Duration::ZERO, |uplink| 2 * uplink.excess);
+        let is_premature = matches!(sync.kind, SyncKind::Retry { .. })
+            && (sync.lease.as_ref()).is_some_and(|lease| lease.selection == Selection::Nothing)
+            && delay.min(4 * peak_delay) >= QUEUE_DELAY_MIN
+            && now < self.served_at + delay;
+        if !is_premature && sync.kind != SyncKind::Extra {
+            self.served_at = now;
+        }
+        !is_premature
+    }
+
+    /// Returns whether the robot's notices wait for its next sync.
+    /// Only its primary gateway has recent samples of the robot itself.
+    pub(super) fn defers_notices(&self, is_primary: bool) -> bool {
+        let has_met_queue = !is_primary
+            || self.advice.shedding > Shedding::Nothing
+            || (self.samples.iter()).any(|sample| 2 * sample.to_duration() >= IDLE_PEAK_MAX);
+        let estimate = self
+            .access_point
+            .as_ref()
+            .map(|(_, held)| held.get_estimate());
+        has_met_queue
+            && estimate.is_some_and(|estimate| estimate.get_peak_delay() >= OVERLOAD_DELAY)
+    }
+
+    /// Notes that another gateway serves the robot in `slot`.
+    pub(super) fn record_forwarded_sync(&mut self, now: MonotonicTime, slot: u32) {
+        self.served_at = now;
+        if let Some((_, access_point)) = &self.access_point {
+            access_point.set_paused(slot, false);
+        }
+    }
+
+    /// Returns the timestamp up to which a sync that arrives at `now` gets no certificate. The sync's own
+    /// delay decides that, because the queue would overflow during the lag of any filter.
+    pub(super) fn find_deferral_limit(&self, now: MonotonicTime) -> Option<RelayTimestamp> {
+        let is_shedding = self.advice.shedding >= Shedding::Proofs;
+        let (_, access_point) = self.access_point.as_ref().filter(|_| is_shedding)?;
+        let undelayed = self.uplink?.predict_timestamp(now);
+        Some(match access_point.get_estimate().get_delay() {
+            delay if delay >= DEFERRAL_DELAY => undelayed.add_duration(SYNC_PERIOD_MAX),
+            _ => undelayed.subtract_duration(DEFERRAL_UPLINK_DELAY),
+        })
+    }
+
+    /// Returns the slots of the paused robots at this robot's access point that are to resume now.
+    pub(super) fn take_resumed_robots(&self, now: MonotonicTime) -> Vec<u32> {
+        let has_room = self.samples[0].to_duration() < QUEUE_DELAY_MIN;
+        let access_point = self.access_point.as_ref().filter(|_| has_room);
+        access_point.map_or_else(Vec::new, |(_, access_point)| {
+            access_point.take_resumed_members(now)
+        })
+    }
+
+    /// Returns the advice with which the robot resumes.
+    pub(super) fn resume_robot(&mut self) -> RadioAdvice {
+        self.advice = RadioAdvice {
+            shedding: self.advice.shedding.min(Shedding::ExtraSyncs),
+            queue_delay: QueueDelay::default(),
+        };
+        self.advice
+    }
+
+    /// Estimates the queueing delay of a round trip now. The uplink's is measured as `sync` arrives. The
+    /// robot's report is a period older, so it counts only for what a queue in both directions cannot explain.
+    fn measure_delay(&mut self, now: MonotonicTime, sender: &Sender, sync: &Sync) -> Duration {
+        let instance_id = sender.header.instance_id;
+        let previous = self.uplink.take_if(|held| held.instance_id == instance_id);
+        // A second route may be a faulty gateway that passes the robot's syncs on late.
+        if sender.route.route_count > 1 {
+            return Duration::ZERO;
+        }
+        let excess = previous
+            .and_then(|previous| (sync.timestamp).compute_age_at(previous.predict_timestamp(now)))
+            .unwrap_or_default();
+        self.uplink = Some(UplinkDelay {
+            instance_id,
+            timestamp: sync.timestamp,
+            arrival_time: now,
+            excess,
+        });
+        let explained = previous.map_or(Duration::ZERO, |previous| 4 * previous.excess);
+        let reported = sync.radio.queue_delay.to_duration();
+        (2 * excess).max(reported.saturating_sub(explained))
+    }
+}
+
+/// Selects the level for `peak_delay`. `dither` lowers each threshold toward the previous, in 256 steps.
+fn select_level(peak_delay: Duration, dither: u8) -> Shedding {
+    let (mut selected, mut previous) = (Shedding::Nothing, QUEUE_DELAY_MIN);
+    for (level, threshold) in THRESHOLDS {
+        if peak_delay < threshold - (threshold - previous) * dither.into() / 256 {
+            break;
+        }
+        (selected, previous) = (level, threshold);
+    }
+    selected
+}

@@ -1,0 +1,309 @@
+//! The queue at one access point, as the samples of its robots show it.
+//!
+//! A queue delays all robots, and jitter only some, so a low quantile of the latest samples measures it.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use crossbeam_utils::atomic::AtomicCell;
+use parking_lot::{Mutex, RwLock};
+use qlease_core::rate_limit::TokenBucket;
+use qlease_core::session::AccessPointId;
+use qlease_core::{MonotonicTime, SiteVersion};
+
+const SAMPLE_COUNT: usize = 9;
+/// The rank of the queueing delay among the samples, from 0 for the lowest.
+const DELAY_RANK: usize = 3;
+/// The least time between two samples, which bounds the rate at which the lock is taken.
+const SAMPLE_SPACING: Duration = Duration::from_millis(10);
+/// An older sample counts as no delay.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
+
+/// A queue of this delay is an overload once it has lasted for [`BURST_DURATION_MAX`].
+pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(120);
+const BURST_DURATION_MAX: Duration = Duration::from_millis(600);
+/// The most that a shorter burst adds to the peak.
+const BURST_PEAK_MAX: Duration = Duration::from_millis(110);
+/// For this long after an overload, every burst counts as one.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(20);
+/// A higher peak would shed no more, and only take longer to decay.
+const PEAK_MAX: Duration = Duration::from_millis(400);
+/// The time constant of a peak above [`OVERLOAD_DELAY`]. Extra syncs return more slowly.
+const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(3);
+/// Certificates double the demand after a change of the site. If it has had two within this time, that is
+/// the time constant, so that the peak spans the pauses between them.
+const CHANGE_WINDOW: Duration = Duration::from_secs(15);
+
+/// The channel is idle while the median sample is below twice its usual value plus this.
+const IDLE_DELAY_MARGIN: Duration = Duration::from_millis(10);
+/// After this idle time, the paused robots resume within [`PROBE_DURATION`].
+const PROBE_DELAY: Duration = Duration::from_millis(200);
+/// Two gateways together then offer the load of all scheduled syncs twice over.
+const PROBE_DURATION: Duration = Duration::from_secs(1);
+/// If the channel stays idle for this long, the overload has ended and the peak drops to [`IDLE_PEAK_MAX`].
+const RECOVERY_DELAY: Duration = Duration::from_secs(1);
+pub(super) const IDLE_PEAK_MAX: Duration = Duration::from_millis(40);
+
+/// The access points that sessions have named. A session locks this only when its robot roams.
+#[derive(Debug, Default)]
+pub(in crate::sessions) struct AccessPointTable(RwLock<HashMap<AccessPointId, Arc<AccessPoint>>>);
+
+impl AccessPointTable {
+    pub(super) fn find_or_insert(&self, id: AccessPointId) -> Arc<AccessPoint> {
+        if let Some(access_point) = self.0.read().get(&id) {
+            return Arc::clone(access_point);
+        }
+        let mut table = self.0.write();
+        if table.len() == table.capacity() {
+            table.retain(|_, access_point| Arc::strong_count(access_point) > 1);
+        }
+        Arc::clone(table.entry(id).or_default())
+    }
+}
+
+/// What the samples show. It fills one word, so that reading it needs no lock.
+#[derive(Clone, Copy, Debug, Default)]
+#[repr(align(8))]
+pub(super) struct QueueEstimate {
+    delay_ms: u16,
+    peak_delay_ms: u16,
+    /// Whether the channel has had an overload within [`OVERLOAD_MEMORY`].
+    pub(super) has_recent_overload: bool,
+    /// Whether it has been idle for [`PROBE_DELAY`].
+    pub(super) is_idle: bool,
+    _padding: u16,
+}
+
+impl QueueEstimate {
+    pub(super) fn get_delay(self) -> Duration {
+        Duration::from_millis(self.delay_ms.into())
+    }
+
+    pub(super) fn get_peak_delay(self) -> Duration {
+        Duration::from_millis(self.peak_delay_ms.into())
+    }
+}
+
+#[derive(Debug, Default)]
+struct QueueFilter {
+    /// Newest first.
+    samples: [(MonotonicTime, Duration); SAMPLE_COUNT],
+    peak_delay: Duration,
+    /// Follows the lower medians, which are the jitter of an idle channel.
+    usual_median: Duration,
+    idle_since: MonotonicTime,
+    burst_since: MonotonicTime,
+    overloaded_until: MonotonicTime,
+    /// The two latest versions, newest first, and until when each counts as a recent change.
+    site_changes: [(SiteVersion, MonotonicTime); 2],
+}
+
+impl QueueFilter {
+    fn record_sample(
+        &mut self,
+        now: MonotonicTime,
+        site_version: SiteVersion,
+        sample: Duration,
+    ) -> QueueEstimate {
+        let elapsed = now.saturating_duration_since(self.samples[0].0);
+        self.samples.rotate_right(1);
+        self.samples[0] = (now, sample);
+        let mut delays =
+            (self.samples).map(|(time, delay)| delay * u32::from(now < time + SAMPLE_LIFETIME));
+        delays.sort_unstable();
+        let (delay, median) = (delays[DELAY_RANK], delays[SAMPLE_COUNT / 2]);
+        if median >= 2 * self.usual_median + IDLE_DELAY_MARGIN {
+            self.idle_since = now;
+        }
+        if median < self.usual_median {
+            self.usual_median -= (self.usual_median - median) / 16;
+        } else if self.peak_delay <= IDLE_PEAK_MAX {
+            self.usual_median += (median - self.usual_median).min(IDLE_PEAK_MAX) / 256;
+        }
+
+        if self.site_changes[0].0 != site_version {
+            self.site_changes = [(site_version, now + CHANGE_WINDOW), self.site_changes[0]];
+        }
+        let has_frequent_changes = now < self.site_changes[1].1;
+        let time_constant = match has_frequent_changes || self.peak_delay < OVERLOAD_DELAY {
+            true => CHANGE_WINDOW,
+            false => PEAK_TIME_CONSTANT,
+        };
+        let decay = (-elapsed.div_duration_f32(time_constant)).exp();
+        self.peak_delay = self.peak_delay.mul_f32(decay);
+        if now >= self.idle_since + RECOVERY_DELAY {
+            self.peak_delay = self.peak_delay.min(IDLE_PEAK_MAX);
+        }
+        if delay < OVERLOAD_DELAY {
+            self.burst_since = now;
+        }
+        let is_lasting = now >= self.burst_since + BURST_DURATION_MAX;
+        let delay_max = match (is_lasting, now < self.overloaded_until) {
+            (false, false) => BURST_PEAK_MAX,
+            (false, true) if !has_frequent_changes => OVERLOAD_DELAY,
+            _ => PEAK_MAX,
+        };
+        self.peak_delay = self.peak_delay.max(delay.min(delay_max));
+        if self.peak_delay >= OVERLOAD_DELAY {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
+        QueueEstimate {
+            delay_ms: delay.as_millis() as u16,
+            peak_delay_ms: self.peak_delay.as_millis() as u16,
+            has_recent_overload: now < self.overloaded_until,
+            is_idle: now >= self.idle_since + PROBE_DELAY,
+            _padding: 0,
+        }
+    }
+}
+
+/// The slots of the sessions at an access point. Some may have been reused, which wastes a push.
+#[derive(Debug, Default)]
+struct Members {
+    all: BTreeSet<u32>,
+    /// Those that wait for a push, because they shed their syncs or have had no replies.
+    paused: BTreeSet<u32>,
+    resumptions: TokenBucket,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct AccessPoint {
+    last_sample_time_us: AtomicU64,
+    estimate: AtomicCell<QueueEstimate>,
+    filter: Mutex<QueueFilter>,
+    has_paused_members: AtomicBool,
+    members: Mutex<Members>,
+}
+
+impl AccessPoint {
+    pub(super) fn get_estimate(&self) -> QueueEstimate {
+        self.estimate.load()
+    }
+
+    pub(super) fn compute_sample_age(&self, now: MonotonicTime) -> Duration {
+        let time = MonotonicTime(self.last_sample_time_us.load(Ordering::Relaxed));
+        now.saturating_duration_since(time)
+    }
+
+    pub(super) fn record_sample(
+        &self,
+        now: MonotonicTime,
+        site_version: SiteVersion,
+        sample: Duration,
+    ) {
+        if self.compute_sample_age(now) >= SAMPLE_SPACING {
+            self.last_sample_time_us.store(now.0, Ordering::Relaxed);
+            let mut filter = self.filter.lock();
+            self.estimate
+                .store(filter.record_sample(now, site_version, sample));
+        }
+    }
+
+    pub(super) fn insert_member(&self, slot: u32) {
+        self.update_members(|members| members.all.insert(slot));
+    }
+
+    pub(super) fn remove_member(&self, slot: u32) {
+        self.update_members(|members| (members.all.remove(&slot), members.paused.remove(&slot)));
+    }
+
+    pub(super) fn set_paused(&self, slot: u32, is_paused: bool) {
+        if is_paused {
+            self.update_members(|members| members.paused.insert(slot));
+        } else if self.has_paused_members.load(Ordering::Relaxed) {
+            self.update_members(|members| members.paused.remove(&slot));
+        }
+    }
+
+    pub(super) fn pause_all_members(&self) {
+        self.update_members(|members| members.paused.clone_from(&members.all));
+    }
+
+    /// Returns the slots of the paused members that are to resume now. Their syncs test the capacity,
+    /// and a queue ends the test.
+    pub(super) fn take_resumed_members(&self, now: MonotonicTime) -> Vec<u32> {
+        let estimate = self.get_estimate();
+        if !(estimate.is_idle && self.has_paused_members.load(Ordering::Relaxed)) {
+            return Vec::new();
+        }
+        let burst = PROBE_DURATION / 10;
+        let duration = match estimate.get_peak_delay() > IDLE_PEAK_MAX {
+            true => PROBE_DURATION,
+            false => burst,
+        };
+        self.update_members(|members| {
+            let spacing = duration / members.all.len().max(1) as u32;
+            let take_member = || {
+                let is_due =
+                    (members.resumptions).try_charge_cost(now, spacing, spacing.max(burst));
+                is_due.then(|| members.paused.pop_first())?
+            };
+            let slots = std::iter::from_fn(take_member);
+            slots.take(super::super::DELIVERY_COUNT_MAX).collect()
+        })
+    }
+
+    fn update_members<T>(&self, update: impl FnOnce(&mut Members) -> T) -> T {
+        let mut members = self.members.lock();
+        let result = update(&mut members);
+        (self.has_paused_members).store(!members.paused.is_empty(), Ordering::Relaxed);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Records 40 samples a second, each uniform in `range_ms`. Returns the highest and the last peak.
+    fn run_filter(
+        filter: &mut QueueFilter,
+        duration_ms: u64,
+        range_ms: std::ops::Range<u64>,
+    ) -> [u16; 2] {
+        let mut rng = ChaCha8Rng::seed_from_u64(duration_ms);
+        (0..duration_ms / 25).fold([0; 2], |[highest, _], _| {
+            let now = filter.samples[0].0 + Duration::from_millis(25);
+            let sample = Duration::from_millis(rng.random_range(range_ms.clone()));
+            let peak = filter
+                .record_sample(now, SiteVersion(now.0), sample)
+                .peak_delay_ms;
+            [highest.max(peak), peak]
+        })
+    }
+
+    #[test]
+    fn estimate_is_read_without_a_lock() {
+        assert!(AtomicCell::<QueueEstimate>::is_lock_free());
+    }
+
+    #[test]
+    fn only_a_lasting_queue_is_an_overload() {
+        for (duration_ms, expected) in [(500, false), (1000, true)] {
+            let mut filter = QueueFilter::default();
+            run_filter(&mut filter, 10_000, 0..10);
+            let [highest, _] = run_filter(&mut filter, duration_ms, 300..400);
+            assert_eq!(u128::from(highest) >= OVERLOAD_DELAY.as_millis(), expected);
+        }
+    }
+
+    #[test]
+    fn overload_ends_at_once_only_if_the_delay_returns_to_the_usual_jitter() {
+        for (usual_ms, later_ms, expected) in [
+            (0..10, 0..10, true),
+            (10..40, 10..40, true),
+            (0..10, 10..40, false),
+        ] {
+            let mut filter = QueueFilter::default();
+            run_filter(&mut filter, 20_000, usual_ms);
+            run_filter(&mut filter, 20_000, 300..400);
+            let [_, last] = run_filter(&mut filter, 1500, later_ms);
+            assert_eq!(u128::from(last) <= IDLE_PEAK_MAX.as_millis(), expected);
+        }
+    }
+}
