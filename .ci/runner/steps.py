@@ -34,7 +34,7 @@ RUST_TEST_CLASSES = [
     # A run with real processes uses about one core on average, and more while it recovers.
     (r"scenarios::(suite|overload)::", Kind.EXCLUSIVE, 2, SMALL_FLEET),
     (r"scenarios::latency::", Kind.COMPUTE, 1, SMALL_FLEET),
-    (r"scenarios::(smoke::|field_misses::key_rotations_)", Kind.EXCLUSIVE, 3, ""),
+    (r"scenarios::(smoke::|field::key_rotations_)", Kind.EXCLUSIVE, 3, ""),
     (r"(scenarios|simulation)::", Kind.COMPUTE, 1, ""),
     (r"cli::sim::", Kind.EXCLUSIVE, 2, ""),
     (r"", Kind.SHARED, 1, "QLEASE_TEST_NAMESPACE=1"),

@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (9)
+## Open (8)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -14,7 +14,6 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
-- [A key rotation delays renewals on a thin uplink (K10)](rotation-delays-renewals.md)
 
 ## Partly fixed (4)
 
@@ -23,7 +22,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (387)
+## Fixed (388)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -337,6 +336,7 @@ mechanism or the release that had it is gone.
 - [The ROS 2 adapter slows an observe-only robot after a failed check](ros2-slows-observe-only-robot.md)
 - [The ROS 2 adapter used a whole core without a command publisher](ros2-spins-without-command-publisher.md)
 - [An undecodable zone slows a robot until the adapter restarts](ros2-undecodable-zone-outlasts-publisher.md)
+- [A key rotation delays renewals on a thin uplink (K10)](rotation-delays-renewals.md)
 - [A gateway withholds contacts for a second after a key rotation](rotation-withholds-contacts.md)
 - [A key rotation without five attestation keys stopped the cluster for good](rotation-without-closing-quorum-stops-cluster.md)
 - [`deploy.yml` failed after the runbook's replacement of a gateway key](runbook-gateway-key-blocks-playbook.md)

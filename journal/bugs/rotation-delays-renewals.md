@@ -1,6 +1,6 @@
 # A key rotation delays renewals on a thin uplink (K10)
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the project's own measurements, and by CI, where a renewal took 991 ms and one robot slowed.
 - **Symptom:** With 200 robots, two gateways behind 2 Mbit/s, two Byzantine replicas and a rotation every 5 s, the renewal p99 is about 600 ms.
 - **Cause:** No lease advances until each gateway has the epoch change of 31 kB and five new attestations. For two gateways, these bytes alone take
@@ -24,6 +24,6 @@
   300 ms is below the transmission time. The new keys and attestations would have to arrive before the old epoch closes, which
   R11 does not allow. A retransmission timeout on top can still slow robots briefly, and so can a replica of 0.3.0, which ignores the request.
 - **Cost:** Two bytes in `SetFilter`. A gateway that mistakes a pause of its host for a thin uplink gets the new epoch's leases 0.4 s later for a minute.
-- **Later:** [Prefetched keys](../prefetched-keys.md) replaced the deferral. The slowest renewal of four rotations then took 381 ms, in one run.
+- **Fix:** [Prefetched keys](../prefetched-keys.md) replaced the deferral. The slowest renewal of four rotations then took 381 ms, in one run.
 - **Tests:** `test_rotations_with_two_byzantine_replicas_slow_no_robot` in `testing/system/test_site_uplink.py`.
-  `key_rotations_keep_the_renewal_budget_on_a_thin_uplink` in `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail.
+  `key_rotations_keep_the_renewal_budget_on_a_thin_uplink` in `testing/chaos/tests/scenarios/field.rs` had a p99 of 167 and 171 ms in two runs.

@@ -7,8 +7,8 @@ mod capacity;
 mod cores;
 mod deployment;
 mod etcd;
+mod feeds;
 mod generator;
-
 mod measurement;
 mod sample;
 mod session;
@@ -32,6 +32,8 @@ enum Command {
     Capacity(capacity::Arguments),
     /// Find how many robots' leases a seven-member etcd keeps alive on the same cores
     Etcd(etcd::Arguments),
+    /// Measure the age of leases when replicas feed thousands of light gateways
+    Feeds(feeds::Arguments),
     /// Compare the sizes and CPU costs of the signature suites
     Suites,
     /// Measure the disk use and restart time of a replica at one and ten times a history
@@ -43,6 +45,7 @@ fn main() -> anyhow::Result<()> {
         Command::Throughput(arguments) => throughput::run_benchmark(&arguments),
         Command::Capacity(arguments) => capacity::run_benchmark(&arguments),
         Command::Etcd(arguments) => etcd::run_benchmark(&arguments),
+        Command::Feeds(arguments) => feeds::run_benchmark(&arguments),
         Command::Storage(arguments) => storage::run_benchmark(&arguments),
         Command::Suites => suites::run_benchmark(),
     }

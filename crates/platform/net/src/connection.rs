@@ -75,7 +75,7 @@ impl Protocol {
         match self {
             Self::Replica => b"qlease-replica/1",
             Self::ReverseReplica => b"qlease-reverse-replica/1",
-            Self::Feed => b"qlease-feed/2",
+            Self::Feed => b"qlease-feed/3",
             Self::Client => b"qlease-client/1",
             Self::Status => b"qlease-status/4",
         }

@@ -93,6 +93,8 @@ pub struct FeedFilter {
     pub version_min: SiteVersion,
     /// Omits all but one value of a chain in each [`THROTTLED_INTERVAL_MS`].
     pub is_throttled: bool,
+    /// Omits updates over a quarter of [`UPDATE_SIZE_MAX`], so that the gateway downloads one copy.
+    pub omits_large_updates: bool,
 }
 
 /// A message from a replica to a gateway.

@@ -35,7 +35,7 @@ pub(crate) enum LedgerEvent {
     /// reads none of those.
     GatewayKeys(Arc<GatewayKeys>),
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
-    /// while the attester signs those of the block's other sites.
+    /// while the attester signs those of the block's later sites.
     SiteChanged(CommittedVersion),
     /// The log is durable up to `height`. R2: every site version up to it has preceded this event.
     Committed { height: Height },

@@ -2,7 +2,7 @@
 //! number of robots, and the same share of them is revoked.
 
 use crate::field_runs::{NO_FAULTS, map_seeds, run_seed, run_seeds};
-use crate::harness::Report;
+use crate::harness::{Report, Scenario};
 
 const P99: &str = "worst_site_renewal_p99_ms";
 const DEGRADED: &str = "degraded_percent";
@@ -448,4 +448,26 @@ fn gateway_that_starts_withholding_in_an_incident_slows_no_robot() {
             seed,
         )]);
     }
+}
+
+/// Rotations need real time. About one renewal in ten falls into a rotation here.
+#[test]
+#[ignore = "takes half a minute"]
+fn key_rotations_keep_the_renewal_budget_on_a_thin_uplink() {
+    let overrides = format!(
+        "{NO_NEIGHBOURS}
+         duration_s = 20
+         sites = [{{ name = 'a', robot_count = 200 }}]
+         decisions = {{ rate_per_minute = 0, bursts = [] }}
+         windows = []
+         faults = [
+           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+           {{ at_s = 1, kind = 'rotate_keys' }}, {{ at_s = 6, kind = 'rotate_keys' }},
+           {{ at_s = 11, kind = 'rotate_keys' }}, {{ at_s = 16, kind = 'rotate_keys' }},
+         ]"
+    );
+    let report = Scenario::read_file("field/thin-uplink", &overrides).run_without_violation();
+    report.assert_conditions(THIN_UPLINK);
+    report.assert_at_most("worst_site_renewal_p99_ms", 300.0);
+    report.assert_at_most("slowdown_count", 0.0);
 }

@@ -4,9 +4,9 @@
 //! change of the protocol alters every run.
 
 use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
-use crate::field::{DENSE_RADIO, NO_NEIGHBOURS, THIN_UPLINK, measure_demand_percent, run_overload};
+use crate::field::{DENSE_RADIO, measure_demand_percent, run_overload};
 use crate::field_runs::run_seed;
-use crate::harness::{Report, Scenario};
+use crate::harness::Report;
 
 /// Asserts that each figure in `limits` is at most its limit.
 #[track_caller]
@@ -43,31 +43,4 @@ fn overload_ends_no_lease() {
         let limits = [("windows/overload/conservative_percent", 0.1)];
         assert_targets("radio-overload-ends-leases", &report, &limits);
     }
-}
-
-/// Rotations need real time. About one renewal in ten falls into a rotation here, so the result does
-/// not depend on the machine.
-#[test]
-#[ignore = "takes half a minute"]
-#[should_panic(expected = "known bug rotation-delays-renewals")]
-fn key_rotations_keep_the_renewal_budget_on_a_thin_uplink() {
-    let overrides = format!(
-        "{NO_NEIGHBOURS}
-         duration_s = 20
-         sites = [{{ name = 'a', robot_count = 200 }}]
-         decisions = {{ rate_per_minute = 0, bursts = [] }}
-         windows = []
-         faults = [
-           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
-           {{ at_s = 1, kind = 'rotate_keys' }}, {{ at_s = 6, kind = 'rotate_keys' }},
-           {{ at_s = 11, kind = 'rotate_keys' }}, {{ at_s = 16, kind = 'rotate_keys' }},
-         ]"
-    );
-    let report = Scenario::read_file("field/thin-uplink", &overrides).run_without_violation();
-    report.assert_conditions(THIN_UPLINK);
-    let limits = [
-        ("worst_site_renewal_p99_ms", 300.0),
-        ("slowdown_count", 0.0),
-    ];
-    assert_targets("rotation-delays-renewals", &report, &limits);
 }

@@ -78,6 +78,7 @@ pub(super) fn decide_settings(site: SiteStatus, feeds: &[FeedStatus]) -> Vec<Fee
                 version_min
             },
             is_throttled: site.level == UplinkLevel::Congested,
+            omits_large_updates: site.level >= UplinkLevel::Thin,
         };
         FeedSettings { route, filter }
     });

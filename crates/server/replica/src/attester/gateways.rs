@@ -111,7 +111,7 @@ impl Attester {
         site.repeat_attestation(link, &mut self.outbox);
         let filter = self.filters.get(&link).copied().unwrap_or_default();
         site.subscribers.insert(link, filter);
-        self.attest_sites(now, id..=id);
+        self.attest_sites(now, [id..=id]);
     }
 
     fn stop_feed(&mut self, link: LinkId, id: SiteId) {

@@ -17,6 +17,7 @@ mod receipts;
 mod site;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use qlease_core::feed::{FeedFilter, FeedMessage, UPDATE_SIZE_MAX};
@@ -26,6 +27,7 @@ use qlease_core::{
 };
 use qlease_registry::{GatewayKeys, ReplicaStatus, Response};
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
 
 use self::clock_monitor::ClockMonitor;
 use self::deltas::DeltaQueue;
@@ -34,7 +36,7 @@ use self::gateways::Subscription;
 use self::overlap::{Overlaps, StoredBlock};
 use self::receipts::ReceiptQueue;
 pub use self::site::AttestationSchedule;
-use self::site::SiteAttester;
+use self::site::{SigningJob, SiteAttester};
 use crate::attested_time::AttestedTime;
 use crate::cluster_clock::ClusterClock;
 use crate::event::{CommittedVersion, Deadlines, LedgerEvent};
@@ -44,6 +46,12 @@ use crate::message::PeerMessage;
 use crate::metrics::Metrics;
 use crate::options::ReplicaOptions;
 use crate::site_table::SiteTable;
+
+/// The most sites whose new versions are signed between two checks for a due tick: 10 ms on one core.
+const VERSION_BATCH_SIZE: usize = 32;
+
+/// The fewest signatures that are worth waking another thread.
+const SIGNATURES_PER_THREAD_MIN: usize = 4;
 
 /// What signing an attestation in one epoch needs.
 #[derive(Debug)]
@@ -184,7 +192,7 @@ impl Attester {
                 };
             }
             LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
-            LedgerEvent::SiteChanged(version) => self.publish_version(now, version),
+            LedgerEvent::SiteChanged(version) => self.publish_versions(now, version),
             LedgerEvent::Committed { height } => {
                 // A log that is loaded from storage has no `Stored` event.
                 self.stored_block.height = height;
@@ -365,7 +373,7 @@ impl Attester {
     }
 
     fn attest_all_sites(&mut self, now: ClockReading) {
-        self.attest_sites(now, ..);
+        self.attest_sites(now, [..]);
         self.next_tick_at = now.monotonic + self.schedule.compute_next_tick_delay(now.wall);
         self.metrics
             .attesting
@@ -386,33 +394,68 @@ impl Attester {
     }
 
     /// The only path to an attestation or a chain value: it enforces R6, R7, R8 and R11.
-    fn attest_sites(&mut self, now: ClockReading, range: impl std::ops::RangeBounds<SiteId>) {
+    fn attest_sites(
+        &mut self,
+        now: ClockReading,
+        ranges: impl IntoIterator<Item: RangeBounds<SiteId>>,
+    ) {
         let signer = self.signer.as_ref().filter(|_| self.can_sign());
-        for (id, site) in self.sites.range_mut(range) {
-            let is_overdue = self
-                .deadlines
-                .by_site
-                .get(id)
-                .is_some_and(|deadline| *deadline <= now.monotonic);
-            let Some(signer) = signer.filter(|_| !is_overdue) else {
-                site.discard_chain();
-                continue;
-            };
-            // The chains remain, so that the end of a stall needs no signature for any site.
-            if now.monotonic >= self.deadlines.all_sites {
-                continue;
+        let mut jobs = Vec::new();
+        for range in ranges {
+            for (id, site) in self.sites.range_mut(range) {
+                let deadline = self.deadlines.by_site.get(id);
+                let is_overdue = deadline.is_some_and(|deadline| *deadline <= now.monotonic);
+                let Some(signer) = signer.filter(|_| !is_overdue) else {
+                    site.discard_chain();
+                    continue;
+                };
+                // The chains remain, so that the end of a stall needs no signature for any site.
+                if now.monotonic >= self.deadlines.all_sites {
+                    continue;
+                }
+                let spacing = self.overlaps.get_value_spacing();
+                if let Some(height) =
+                    site.extend_replaced_chains(now.wall, spacing, &mut self.outbox)
+                {
+                    self.overlaps.record_value(now.monotonic, height);
+                }
+                jobs.extend(site.attest_header(now.wall, signer, &mut self.rng, &mut self.outbox));
             }
-            let spacing = self.overlaps.get_value_spacing();
-            if let Some(height) = site.extend_replaced_chains(now.wall, spacing, &mut self.outbox) {
-                self.overlaps.record_value(now.monotonic, height);
-            }
-            if site.attest_header(now.wall, signer, &mut self.rng, &mut self.outbox) {
+        }
+        let Some(signer) = signer else {
+            return;
+        };
+        // The attester waits for the other threads, so no signature outlasts the checks above.
+        let run_job = |job: SigningJob| (job.site, job.sign_attestation(signer));
+        let attestations: Vec<_> = if jobs.len() < 2 * SIGNATURES_PER_THREAD_MIN {
+            jobs.into_iter().map(run_job).collect()
+        } else {
+            let jobs = jobs.into_par_iter().with_min_len(SIGNATURES_PER_THREAD_MIN);
+            jobs.map(run_job).collect()
+        };
+        for (id, attestation) in attestations {
+            if let Some(site) = self.sites.get_mut(&id) {
+                site.publish_attestation(attestation, &mut self.outbox);
                 self.metrics.attestation_signatures.inc();
             }
         }
     }
 
-    fn publish_version(&mut self, now: ClockReading, version: CommittedVersion) {
+    /// Publishes `version`, and the next events while they are versions of other sites.
+    fn publish_versions(&mut self, now: ClockReading, version: CommittedVersion) {
+        let mut ids = vec![self.apply_version(now, version)];
+        // R1: attesting every version leaves replicas at different heights one version in common.
+        while ids.len() < VERSION_BATCH_SIZE
+            && let Some(LedgerEvent::SiteChanged(version)) = self.events.pop_front_if(|event| {
+                matches!(event, LedgerEvent::SiteChanged(version) if !ids.contains(&version.update.header.site))
+            })
+        {
+            ids.push(self.apply_version(now, version));
+        }
+        self.attest_sites(now, ids.into_iter().map(|id| id..=id));
+    }
+
+    fn apply_version(&mut self, now: ClockReading, version: CommittedVersion) -> SiteId {
         let (header, update) = (&version.update.header, &version.update);
         let id = header.site;
         let site = self
@@ -428,11 +471,10 @@ impl Attester {
             site.table = SiteTable::default();
         } else if borsh::object_length(update).is_ok_and(|size| size < UPDATE_SIZE_MAX) {
             let frame = encode_frame(&FeedMessage::Update(update.clone()));
-            site.broadcast_frame(&frame, &mut self.outbox);
+            site.broadcast_update(&frame, &mut self.outbox);
         }
         (site.table).apply_update(now.monotonic, version.update, version.tree);
-        // R1: attesting every version leaves replicas at different heights one version in common.
-        self.attest_sites(now, id..=id);
+        id
     }
 
     pub(crate) fn complete_status(&self, now: ClockReading, status: &mut ReplicaStatus) {

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use qlease_config::ATTESTATION_INTERVAL_MS_MAX;
 use qlease_core::chain::CHAIN_LENGTH_MAX;
 use qlease_core::feed::datagram::{ChainTag, OVERLAP_CHAIN_COUNT_MAX};
-use qlease_core::feed::{CHAIN_RESTART_DELAY, FeedFilter, FeedMessage, THROTTLED_INTERVAL_MS};
+use qlease_core::feed::{
+    CHAIN_RESTART_DELAY, FeedFilter, FeedMessage, THROTTLED_INTERVAL_MS, UPDATE_SIZE_MAX,
+};
 use qlease_core::{
     AttestationStatement, ChainExtension, Digest, HashChain, Height, SiteId, SiteVersion, WallTime,
 };
@@ -28,8 +30,8 @@ const GROUPED_INTERVAL_MIN_MS: u16 = 32;
 const STALL_DURATION_MIN_MS: u64 = 1000;
 
 /// The chain values that a replica sends to all gateways in one second, each in a packet of its own.
-/// It gives 2,000 gateways 100 ms, at which a lost value leaves a lease younger than 300 ms.
-const VALUES_PER_SECOND_MAX: usize = 20_000;
+/// It gives 2,000 gateways 40 ms, for about 45 Mbit/s (`journal/feed-scale.md`).
+const VALUES_PER_SECOND_MAX: usize = 50_000;
 
 /// An interval that the load determines is a multiple of this. Each change restarts every chain.
 const INTERVAL_STEP_MS: usize = 5;
@@ -119,7 +121,7 @@ impl AttestationSchedule {
 
 /// The last signed attestation of one header.
 #[derive(Debug)]
-struct SignedAttestation {
+pub(super) struct SignedAttestation {
     first_tick: u64,
     last_tick: u64,
     /// The tick of the next signature, and of the chain's last value.
@@ -136,6 +138,35 @@ impl SignedAttestation {
         let extension = chain.get_extension(u16::try_from(tick - self.first_tick).ok()?)?;
         self.last_tick = tick;
         Some((*tag, extension))
+    }
+}
+
+/// An attestation that is decided but not yet signed. Any thread can do that.
+pub(super) struct SigningJob {
+    pub(super) site: SiteId,
+    statement: AttestationStatement,
+    tick: u64,
+    tick_count: u16,
+    /// The chain's secret seed and its step in milliseconds.
+    chain: Option<([u8; 32], u16)>,
+}
+
+impl SigningJob {
+    pub(super) fn sign_attestation(mut self, signer: &EpochSigner) -> SignedAttestation {
+        let chain = (self.chain)
+            .map(|(seed, step_ms)| self.statement.attach_chain(seed, step_ms, self.tick_count));
+        let attestation = self.statement.sign(&signer.attestation_key);
+        SignedAttestation {
+            first_tick: self.tick,
+            last_tick: self.tick,
+            end_tick: self.tick + u64::from(self.tick_count),
+            chain: ChainTag::from_attestation(&attestation).zip(chain),
+            frame: encode_frame(&FeedMessage::Attestation {
+                header_hash: self.statement.header_hash,
+                attestation,
+            }),
+            extension_frame: None,
+        }
     }
 }
 
@@ -204,22 +235,21 @@ impl SiteAttester {
         self.replaced.clear();
     }
 
-    /// Attests the header at the last tick, unless that is done or nobody listens. Returns whether
-    /// it took a new signature. R1: the tick is not after the reading `now`, which bounds the expiry.
+    /// Attests the header at the last tick, unless that is done or nobody listens. If that takes a new
+    /// signature, the caller passes the job's result to [`Self::publish_attestation`] before any other call.
+    /// R1: the tick is not after the reading `now`, which bounds the expiry.
     pub(super) fn attest_header(
         &mut self,
         now: WallTime,
         signer: &EpochSigner,
         rng: &mut impl Rng,
         outbox: &mut Outbox,
-    ) -> bool {
-        let Some(header_hash) = self.header_hash else {
-            return false;
-        };
+    ) -> Option<SigningJob> {
+        let header_hash = self.header_hash?;
         let tick = self.schedule.compute_tick(self.site, now);
 
         if self.subscribers.is_empty() || self.extend_attestation(tick, outbox) {
-            return false;
+            return None;
         }
         let tick_time = self.schedule.compute_tick_time(self.site, tick);
         let (signed_hash, signed_at) = self.last_signature;
@@ -227,34 +257,36 @@ impl SiteAttester {
             && signed_hash == header_hash
             && (signed_at..signed_at + CHAIN_RESTART_DELAY).contains(&tick_time)
         {
-            return false;
+            return None;
         }
         self.last_signature = (header_hash, tick_time);
         let expiry = tick_time + signer.bundle.timing.get_lease_duration();
-        let mut statement =
-            AttestationStatement::new(&signer.bundle, signer.replica, header_hash, expiry);
-        let length = self.schedule.compute_chain_length(self.site, tick);
         let chain = (self.schedule.ticks_per_signature > 1).then(|| {
             let mut seed = [0; 32];
             rng.fill_bytes(&mut seed);
-            statement.attach_chain(seed, self.schedule.interval_ms, length)
+            (seed, self.schedule.interval_ms)
         });
-        let attestation = statement.sign(&signer.attestation_key);
-        let chain = ChainTag::from_attestation(&attestation).zip(chain);
-        let frame = encode_frame(&FeedMessage::Attestation {
-            header_hash,
-            attestation,
-        });
-        self.broadcast_frame(&frame, outbox);
-        self.attestation = Some(SignedAttestation {
-            first_tick: tick,
-            last_tick: tick,
-            end_tick: tick + u64::from(length),
+        Some(SigningJob {
+            site: self.site,
+            statement: AttestationStatement::new(
+                &signer.bundle,
+                signer.replica,
+                header_hash,
+                expiry,
+            ),
+            tick,
+            tick_count: self.schedule.compute_chain_length(self.site, tick),
             chain,
-            frame,
-            extension_frame: None,
-        });
-        true
+        })
+    }
+
+    pub(super) fn publish_attestation(
+        &mut self,
+        attestation: SignedAttestation,
+        outbox: &mut Outbox,
+    ) {
+        self.broadcast_frame(&attestation.frame, outbox);
+        self.attestation = Some(attestation);
     }
 
     /// Sends what has already been released to a new subscriber.
@@ -270,7 +302,15 @@ impl SiteAttester {
         }
     }
 
-    pub(super) fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
+    pub(super) fn broadcast_update(&self, frame: &Bytes, outbox: &mut Outbox) {
+        let is_large = frame.len() > UPDATE_SIZE_MAX / 4;
+        let receivers = select_receivers(&self.subscribers, self.version, false);
+        let receivers =
+            receivers.filter(|link| !(is_large && self.subscribers[link].omits_large_updates));
+        outbox.send_frame(receivers, frame);
+    }
+
+    fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {
         outbox.send_frame(
             select_receivers(&self.subscribers, self.version, false),
             frame,
@@ -375,6 +415,7 @@ mod tests {
             site.discard_chain();
             let now = WallTime::from_millis(time_ms);
             site.attest_header(now, &signer, &mut rng, &mut outbox)
+                .is_some()
         });
         assert_eq!(Vec::from_iter(signing_times_ms), [1000, 1100, 1200]);
     }

@@ -2,7 +2,7 @@
 //! because the gateway discards datagrams from any other.
 
 use std::io::{self, IoSlice, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use qlease_net::packet_info::{
     PacketInfo, allocate_control_buffer, find_local_ip, find_source, request_local_ips,
 };
 use tokio::io::Interest;
-use tokio::net::UdpSocket;
+use tokio::io::unix::AsyncFd;
 
 use crate::{DatagramFeeds, LinkId};
 
@@ -25,7 +25,7 @@ const BIND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct FeedSocket {
-    socket: UdpSocket,
+    socket: AsyncFd<UdpSocket>,
     feeds: Mutex<DatagramFeeds>,
 }
 
@@ -34,7 +34,7 @@ impl FeedSocket {
     pub(super) async fn bind_with_retries(address: SocketAddr, seed: [u8; 32]) -> Self {
         let mut has_warned = false;
         loop {
-            match Self::bind(address, seed).await {
+            match Self::bind(address, seed) {
                 Ok(socket) => return socket,
                 Err(error) if !std::mem::replace(&mut has_warned, true) => {
                     tracing::warn!(%error, "cannot bind listen_address for UDP; feeds use only TCP until a retry succeeds");
@@ -45,8 +45,16 @@ impl FeedSocket {
         }
     }
 
-    async fn bind(address: SocketAddr, seed: [u8; 32]) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address).await?;
+    #[allow(
+        unsafe_code,
+        reason = "tokio's UdpSocket always registers write interest"
+    )]
+    fn bind(address: SocketAddr, seed: [u8; 32]) -> io::Result<Self> {
+        let socket = UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        // With write interest, the kernel would wake a network thread for each datagram that leaves.
+        // SAFETY: `socket` owns its descriptor, and is never replaced or closed while it is registered.
+        let socket = unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?;
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
         request_local_ips(&socket, address)?;
         Ok(Self {
@@ -60,7 +68,7 @@ impl FeedSocket {
         let mut buffer = [0; FEED_DATAGRAM_SIZE_MAX];
         let mut control = allocate_control_buffer(true);
         loop {
-            let receive_datagram = || {
+            let receive_datagram = |_: &_| {
                 let (descriptor, mut slices) =
                     (self.socket.as_raw_fd(), [IoSliceMut::new(&mut buffer)]);
                 let message = recvmsg(

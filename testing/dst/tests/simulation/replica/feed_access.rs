@@ -269,6 +269,7 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
     let filter = FeedFilter {
         version_min: SiteVersion(5),
         is_throttled: true,
+        omits_large_updates: true,
     };
     let link = LinkId::Gateway(create_client(FIRST_KEY));
     cluster.deliver_message(
@@ -317,5 +318,10 @@ fn filter_omits_earlier_versions_and_chain_values_from_one_feed() {
     assert_eq!(
         summarize_feeds(&mut cluster).map(|(.., count)| count),
         [10, 20]
+    );
+    cluster.decide_command(qlease_fixtures::create_site_enrolment("north", 100..130));
+    assert_eq!(
+        summarize_feeds(&mut cluster).map(|(version, ..)| version),
+        [None, Some(8)]
     );
 }

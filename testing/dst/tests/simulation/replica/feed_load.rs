@@ -38,7 +38,7 @@ fn burst_of_decisions_yields_four_site_versions_a_second() {
 #[test]
 fn interval_follows_the_registered_gateways_on_all_replicas() {
     let mut cluster = ReplicaCluster::start();
-    let keys = Vec::from_iter((0..1998_u32).map(|index| GatewayKey {
+    let keys = Vec::from_iter((0..4998_u32).map(|index| GatewayKey {
         site_id: SiteId(index / 4),
         name: format!("gateway-{index}"),
         fingerprint: Digest::compute("key", &index),
