@@ -267,7 +267,12 @@ impl Feed {
     ) -> Option<FeedMessage> {
         let attested = self.attested?;
         let (mut header_hash, mut expiry) = (attested.hash, attested.expiry);
-        if behaviours.sample_value() && behaviours.begin_action(Behaviour::Equivocate) {
+        // A gateway suspends a feed at its first forgery, so random choices could omit either behaviour.
+        let should_fork = match behaviours.find_settings(Behaviour::SignStaleState) {
+            Some(_) => signer.take_fork_turn(),
+            None => behaviours.sample_value(),
+        };
+        if should_fork && behaviours.begin_action(Behaviour::Equivocate) {
             header_hash = Digest::compute("qlease-chaos/forked-header", &header_hash);
         } else if behaviours.begin_action(Behaviour::SignStaleState) {
             header_hash = self.previous_hash;

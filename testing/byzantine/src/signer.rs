@@ -1,5 +1,6 @@
 //! The keys with which a Byzantine replica signs what its core never would.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use qlease_consensus::{SignedStatement, Statement, ValidatorSet};
@@ -21,6 +22,7 @@ pub struct Signer {
     replica: ReplicaId,
     validators: ValidatorSet,
     attestation_key: SigningKey,
+    is_fork_next: AtomicBool,
 }
 
 impl Signer {
@@ -37,7 +39,13 @@ impl Signer {
             identity_key,
             attestation_key,
             bundle,
+            is_fork_next: AtomicBool::new(false),
         }
+    }
+
+    /// Alternates between false and true, over all feeds of the replica.
+    pub(crate) fn take_fork_turn(&self) -> bool {
+        self.is_fork_next.fetch_not(Ordering::Relaxed)
     }
 
     pub(crate) fn sign_attestation(&self, header_hash: Digest, expiry: WallTime) -> Attestation {
