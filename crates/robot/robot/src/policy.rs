@@ -26,6 +26,8 @@ pub(crate) struct RetryPolicy {
     minimums: [Duration; 2],
     /// The ratio of an interval to the time without a reply.
     elapsed_factor: f32,
+    /// The multiple of the advised queueing delay that each interval gains.
+    pub(crate) queue_growth_factor: f32,
     /// The timeouts of a request to a peer after which each further one doubles the duration.
     pub(crate) peer_timeout_count: u32,
 }
@@ -78,8 +80,6 @@ pub(crate) const SYNC_DELAY_MAX: Duration = Duration::from_millis(50);
 pub(crate) const SYNC_ADVANCE_DIVISOR: u32 = 8;
 /// Without a reply to this many requests, proofs travel only in the retries of the scheduled sync.
 pub(crate) const OUTAGE_REQUEST_COUNT: u32 = 4;
-/// A gateway that has not answered this many requests of a transfer gets only one in each period.
-pub(crate) const SILENCE_REQUEST_COUNT: u32 = 12;
 /// After an outage of this length, which exceeds a roaming gap, a robot sends only its scheduled syncs.
 pub(crate) const SILENCE_DURATION: Duration = Duration::from_millis(1100);
 
@@ -128,12 +128,14 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [Duration::from_millis(100); 2],
     elapsed_factor: 2.0,
+    queue_growth_factor: 1.5,
     peer_timeout_count: 4,
 };
 /// Where gateways report lasting losses. A burst lasts for some frames, and a roaming gap for some time.
 pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [Duration::from_millis(30), Duration::from_millis(12)],
     elapsed_factor: 0.125,
+    queue_growth_factor: 0.0,
     peer_timeout_count: 28,
 };
 /// It exceeds a round trip through full access point queues.

@@ -339,7 +339,9 @@ impl TrafficControl {
         };
         let elapsed = now.saturating_duration_since(self.unanswered_since.unwrap_or(now));
         let interval = policy.compute_interval(elapsed, timeout_count);
-        interval.max(reply_delay).min(REPLY_TIMEOUT_MAX)
+        // The advice is a period old, and a busy channel's queue can have grown meanwhile.
+        let growth = self.queue_delay.mul_f32(policy.queue_growth_factor);
+        (interval + growth).max(reply_delay).min(REPLY_TIMEOUT_MAX)
     }
 
     /// Returns the timeout of the last check of the session with `gateway`.

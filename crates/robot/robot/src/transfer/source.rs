@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::assembly::{Assembly, Object};
 use crate::channel::Channel;
 use crate::policy::{
-    POLL_DELAY_INITIAL, REPLY_TIMEOUT_MAX, SESSION_SILENCE_COUNT, SILENCE_REQUEST_COUNT,
+    OUTAGE_MARGIN_MAX, POLL_DELAY_INITIAL, REPLY_TIMEOUT_MAX, SESSION_SILENCE_COUNT,
     STALL_POLL_DELAY_MAX, STALL_REFUSAL_COUNT,
 };
 
@@ -54,6 +54,7 @@ pub(super) struct Source {
     latest_refusal: Option<RefusalReason>,
     failure_count: u32,
     unanswered_count: u32,
+    unanswered_since: MonotonicTime,
     has_rejected_cookie: bool,
     requests: SmallVec<[SentRequest; 2]>,
     assembly: Option<Assembly>,
@@ -118,9 +119,14 @@ impl Source {
                 .rposition(|sent| sent.selects_fragments);
             self.requests.remove(usize::from(download_index == Some(0)));
         }
+        if self.unanswered_count == 0 {
+            self.unanswered_since = now;
+        }
         self.unanswered_count = self.unanswered_count.saturating_add(1);
         // The other gateways' refusals keep the robot from counting this as a silence.
-        if self.unanswered_count >= SILENCE_REQUEST_COUNT {
+        if self.unanswered_count > SESSION_SILENCE_COUNT
+            && now >= self.unanswered_since + OUTAGE_MARGIN_MAX
+        {
             self.not_before = now + SYNC_PERIOD_MAX;
         }
         self.requests.push(SentRequest {
