@@ -1,5 +1,6 @@
 //! The daemon: one thread that connects the robot core to its UDP socket, its files and its clients.
 
+mod access_point;
 mod agent;
 mod contacts;
 mod download;
@@ -159,6 +160,7 @@ async fn run_daemon(
     );
     tokio::select! {
         () = udp_task => {}
+        () = access_point::follow_access_point(&agent) => {}
         () = multicast::receive_attestations(&agent, config.multicast_group.map(Into::into)) => {}
         () = setup.follow_changes(watcher) => {}
         () = server.accept_clients(&agent) => {}
