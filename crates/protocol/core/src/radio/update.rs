@@ -9,7 +9,10 @@ use super::attestations::{read_attestations, write_attestations};
 use crate::bundle::REPLICA_COUNT_MAX;
 use crate::codec::{self, DecodeError, read_bounded_vec};
 use crate::session::CONTACT_GRANT_COUNT_MAX;
-use crate::session::compact::{read_list, read_version, write_list, write_version};
+use crate::session::compact::{
+    read_flagged, read_index, read_list, read_version, write_flagged, write_index, write_list,
+    write_version,
+};
 use crate::{
     Attestation, AttestationStatement, Digest, Grant, GrantIndex, MerkleProof, RemovalSet,
     SiteHeader, SitePolicy, SiteVersion,
@@ -113,7 +116,7 @@ impl SiteChange {
 }
 
 /// The fields of a [`SiteHeader`] that do not follow from the header before it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeaderEntry {
     /// See [`SiteHeader::grant_root`].
     pub grant_root: Digest,
@@ -121,6 +124,61 @@ pub struct HeaderEntry {
     pub removals: RemovalSet,
     /// The policy, unless it is that of the previous entry, or the default in the first entry.
     pub new_policy: Option<SitePolicy>,
+}
+
+/// The most removals that an entry lists as short numbers. A count of one more announces a [`RemovalSet`].
+const SHORT_REMOVAL_COUNT_MAX: u8 = 32;
+/// Set in an entry's removal count if a policy follows.
+const POLICY_FLAG: u8 = 0x80;
+
+/// A [`HeaderEntry`] by reference.
+struct HeaderEntryView<'a>(&'a Digest, &'a RemovalSet, Option<SitePolicy>);
+
+/// An update has up to 22 entries in an incident, and most have one or two removals.
+impl BorshSerialize for HeaderEntryView<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self(grant_root, removals, new_policy) = self;
+        let count = removals.len().min(usize::from(SHORT_REMOVAL_COUNT_MAX) + 1) as u8;
+        (grant_root, count | new_policy.map_or(0, |_| POLICY_FLAG)).serialize(writer)?;
+        if count > SHORT_REMOVAL_COUNT_MAX {
+            removals.serialize(writer)?;
+        } else {
+            removals
+                .iter()
+                .try_for_each(|index| write_index(&index, writer))?;
+        }
+        write_flagged(new_policy, writer)
+    }
+}
+
+impl BorshSerialize for HeaderEntry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        HeaderEntryView(&self.grant_root, &self.removals, self.new_policy).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for HeaderEntry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (grant_root, flagged_count) = <(Digest, u8)>::deserialize_reader(reader)?;
+        let count = flagged_count & !POLICY_FLAG;
+        let removals = if count > SHORT_REMOVAL_COUNT_MAX {
+            let removals = RemovalSet::deserialize_reader(reader)?;
+            let is_long = removals.len() > SHORT_REMOVAL_COUNT_MAX.into();
+            (is_long && count == SHORT_REMOVAL_COUNT_MAX + 1).then_some(removals)
+        } else {
+            let indexes: Vec<_> = (0..count)
+                .map(|_| read_index(reader))
+                .collect::<io::Result<_>>()?;
+            let is_ascending = indexes.is_sorted_by(|left, right| left < right);
+            is_ascending.then(|| indexes.into_iter().collect())
+        };
+        Ok(Self {
+            grant_root,
+            removals: removals
+                .ok_or_else(|| codec::create_data_error("removals are not in canonical form"))?,
+            new_policy: read_flagged(flagged_count & POLICY_FLAG != 0, reader)?,
+        })
+    }
 }
 
 /// The unverified claim that a grant is in one version of a site.
@@ -218,7 +276,7 @@ pub fn encode_lease_update<'a>(
         for header in headers.rev().take(HEADER_COUNT_MAX - 1) {
             let successor_policy = included[included.len() - 1].policy;
             let new_policy = (successor_policy != header.policy).then_some(successor_policy);
-            let entry = (&header.grant_root, &header.removals, new_policy);
+            let entry = HeaderEntryView(&header.grant_root, &header.removals, new_policy);
             older_headers_size += borsh::object_length(&entry).ok()?;
             if older_headers_size > OLDER_HEADERS_SIZE_MAX {
                 break;
@@ -229,7 +287,7 @@ pub fn encode_lease_update<'a>(
         let mut policy = SitePolicy::default();
         let entries = Vec::from_iter(included.iter().rev().map(|header| {
             let is_new = core::mem::replace(&mut policy, header.policy) != header.policy;
-            (
+            HeaderEntryView(
                 &header.grant_root,
                 &header.removals,
                 is_new.then_some(policy),

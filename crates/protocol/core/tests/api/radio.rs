@@ -117,7 +117,7 @@ fn cookie_reply_is_smaller_than_the_smallest_request() {
 fn lease_update_keeps_the_newest_headers() {
     let mut headers = vec![SiteHeader::create_initial(SiteId(1))];
     for index in 0..600 {
-        let removals = [GrantIndex(index)].into_iter().collect();
+        let removals = (index..index + index % 40).map(GrantIndex).collect();
         headers.push(headers[index as usize].create_successor(Digest([1; 32]), removals));
         headers[index as usize + 1].policy.separation_mm = (index < 590).then_some(700);
     }
@@ -143,7 +143,16 @@ fn lease_update_keeps_the_newest_headers() {
     assert_eq!(change.headers.len(), HEADER_COUNT_MAX);
     let (previous_hash, membership) = change.resolve_own_grant(None).unwrap();
     assert_eq!(previous_hash, oldest.previous_hash);
-    assert_eq!(change.headers[0].removals, oldest.removals);
+    let expected = headers[headers.len() - HEADER_COUNT_MAX..]
+        .iter()
+        .map(|header| &header.removals);
+    assert!(
+        change
+            .headers
+            .iter()
+            .map(|entry| &entry.removals)
+            .eq(expected)
+    );
     let new_policies = change.headers.iter().filter_map(|entry| entry.new_policy);
     assert_eq!(
         Vec::from_iter(new_policies),

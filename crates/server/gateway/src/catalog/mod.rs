@@ -30,8 +30,9 @@ pub(crate) use self::tree::{Boundary, PartialTree};
 const RETENTION_DURATION: Duration = Duration::from_millis(1500);
 
 /// The most expiry that is given up for an offer that a robot has received by multicast. An access point
-/// holds multicast for its next beacon, so in an incident robots seldom have the newest version.
-const MULTICAST_LAG_MAX: Duration = Duration::from_millis(175);
+/// holds multicast for its next beacon, so in an incident robots seldom have the newest version. It exceeds
+/// the renewal budget, because the downloads of a lower limit would lengthen the queue that causes such a lag.
+const MULTICAST_LAG_MAX: Duration = Duration::from_millis(500);
 
 /// The most retained offers. Without chains, seven replicas cause 210 in the retention duration.
 const OFFER_COUNT_MAX: usize = 2048;
