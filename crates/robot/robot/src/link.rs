@@ -18,7 +18,7 @@ use qlease_core::{Digest, MonotonicTime};
 
 use crate::event::{Outbox, TrafficClass};
 use crate::policy::{
-    HANDSHAKE_BACKOFF, IDLE_SESSION_INTERVAL, SESSION_CHECK_DURATION_MIN,
+    HANDSHAKE_BACKOFF, IDLE_SESSION_INTERVAL, REPLY_TIMEOUT_MAX, SESSION_CHECK_DURATION_MIN,
     SESSION_CHECK_INTERVAL_MIN, SESSION_SILENCE_COUNT,
 };
 
@@ -204,7 +204,15 @@ impl LinkSession {
     }
 
     fn record_attempt(&mut self, now: MonotonicTime) {
-        self.retry_time = now + HANDSHAKE_BACKOFF.compute_delay(self.attempt_count);
+        let delay = HANDSHAKE_BACKOFF.compute_delay(self.attempt_count);
+        // Robots that start together queue behind each other, and none has a round trip yet.
+        let is_first = self.pinned_key.is_none();
+        self.retry_time = now
+            + if is_first {
+                delay.max(REPLY_TIMEOUT_MAX)
+            } else {
+                delay
+            };
         self.attempt_count = self.attempt_count.saturating_add(1);
     }
 

@@ -493,6 +493,8 @@ impl Mailbox {
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {
         let deadline = match urgency {
             Urgency::Immediate => now,
+            // A robot that has just started can verify no proof before its first lease.
+            _ if self.site_version == SiteVersion::default() => return,
             _ if self.sheds_at(now, Shedding::ExtraSyncs) => return,
             Urgency::Spaced => now.max(self.next_push_time),
             Urgency::Held => now + PUSH_DELAY_MAX,

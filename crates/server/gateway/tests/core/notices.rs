@@ -40,8 +40,8 @@ fn notice_is_in_every_delivery_until_it_is_acknowledged_or_the_proof_has_expired
     fleet.send_items(1, []);
     for expected in [
         [
-            "1: Grant 3 v2, Answer 3",
-            "2: Grant 3 v2, Answer 3, Removed 0 v2",
+            "1: Grant 3 v1, Answer 3",
+            "2: Grant 3 v1, Answer 3, Removed 0 v2",
         ],
         ["1: Answer 3", "2: Answer 3"],
     ] {
@@ -156,7 +156,7 @@ fn session_that_replaces_another_gets_deliveries_and_notices() {
     fleet.sessions[0] = fleet.open_session(0, 9).unwrap();
     fleet.send_items(0, []);
     fleet.send_proof(1, 0, Answer);
-    fleet.assert_deliveries(1000, &["0: Grant 1 v2, Answer 1"]);
+    fleet.assert_deliveries(1000, &["0: Grant 1 v1, Answer 1"]);
     fleet.harness.revoke_grants(1..2);
     fleet.assert_deliveries(0, &["0: Removed 1 v3", "1: Removed 1 v3"]);
 }
@@ -180,7 +180,7 @@ fn evicted_session_leaves_no_deadline_and_its_successor_gets_deliveries() {
     fleet.send_items(3, []);
     fleet.send_proof(2, 3, Answer);
     fleet.send_proof(0, 3, Answer);
-    fleet.assert_deliveries(1000, &["3: Grant 2 v3, Answer 2"]);
+    fleet.assert_deliveries(1000, &["3: Grant 2 v1, Answer 2"]);
 }
 
 #[test]

@@ -35,8 +35,9 @@ fn list_delivery_ports(routes: &[Route]) -> Vec<u16> {
     let mut fleet = ScriptedFleet::new(2);
     // The route of the fleet's initial sync expires.
     fleet.harness.advance_time(15_000);
+    let request = SessionRequest::Sync(fleet.template.clone());
     for &route in routes {
-        send_request(&mut fleet, route, &SessionRequest::Sync(Sync::default()));
+        send_request(&mut fleet, route, &request);
     }
     fleet.send_proof(1, 0, ProofKind::Refresh);
     let outbox = fleet.harness.run_timers(1500);

@@ -12,7 +12,7 @@ use qlease_core::session::{
     ProofKind, ProofSet, ProofStamp, RelayTimestamp, SessionHeader, SessionKey, SessionReply,
     SessionRequest, Sync, SyncKind, TableReply, TaggedProofSet, decode_unverified_reply,
 };
-use qlease_core::{Epoch, Grant, GrantIndex};
+use qlease_core::{Epoch, Grant, GrantIndex, SiteVersion};
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Outbox, Outcome};
 
@@ -60,7 +60,10 @@ impl ScriptedFleet {
             harness,
             sessions: Vec::new(),
             uplink_delay: Duration::ZERO,
-            template: Sync::default(),
+            template: Sync {
+                site_version: SiteVersion(1),
+                ..Sync::default()
+            },
             sequence: 0,
             forwarded: Vec::new(),
             deliveries: Vec::new(),
@@ -73,6 +76,7 @@ impl ScriptedFleet {
                 index,
                 Sync {
                     timestamp,
+                    site_version: SiteVersion(1),
                     ..Sync::default()
                 },
             );

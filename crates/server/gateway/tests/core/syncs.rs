@@ -96,6 +96,14 @@ fn request_is_pushed_alone_and_so_is_its_answer() {
 }
 
 #[test]
+fn robot_without_a_lease_gets_no_push() {
+    let mut fleet = ScriptedFleet::with_primary(2);
+    fleet.send_sync(0, Sync::default());
+    fleet.send_proof(1, 0, Retransmission);
+    fleet.assert_deliveries(1000, &[]);
+}
+
+#[test]
 fn request_is_answered_from_the_inbox_and_only_a_retransmission_repeats_that() {
     let mut fleet = ScriptedFleet::with_primary(2);
     fleet.send_proof(0, 1, Refresh);
