@@ -27,16 +27,13 @@ Each row adds to the one above. The figures are the largest over a week's cut an
 |---|--:|--:|
 | The plan | 5,436 ms in the cut | 2,591 ms |
 | `distance 0.1`, polls every 64 s | 14 ms in the first day | |
-| `distance 0`, and 8 samples of each peer | ROW3 |
-| **A second chronyd that serves the system clock, and steps only in a boot script** | 10 ms | 28 ms |
+| **`distance 0`, 8 samples of each peer, a second chronyd that serves the system clock, and steps only in a boot script** | 10 ms | 28 ms |
 
 With `distance 0.1`, the hosts selected each other even with outside time, and the leader took over only 13 hours after the cut. With `distance 0`, peers are always orphans, and are used only when no outside source is left. The cost is that a host that alone
 loses outside time follows only peers with lower addresses.
 
 Followers have `clockprecision 0.03`, because hosts that slew independently differ by more than a LAN's round trip. `smoothtime` was rejected
 by reading: it smooths only the served time, and the manual warns against several such servers.
-
-SEEDS
 
 ## The checker
 

@@ -147,4 +147,4 @@ def test_whole_cell_boots_without_outside_time(
     clocks.advance_time(60)
     clocks.assert_agreement("cut", 3 * HOUR_S)
     clocks.world.is_cut = False
-    clocks.assert_agreement("return", DAY_S)
+    clocks.assert_agreement("return", 3 * HOUR_S)

@@ -6,10 +6,6 @@ QLEASE_TEST_CUT_S sets the duration of the cut.
 import os
 import runpy
 import time
-from collections.abc import Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
-from threading import Event
 
 import pytest
 import qlease
@@ -22,9 +18,9 @@ from .harness import (
     OffsetClock,
     Operator,
     Sandbox,
-    measure_limits,
     wait_until,
 )
+from .harness.agent import assert_full_speed
 from .harness.assertions import assert_figure
 from .harness.fleet import start_fleet
 
@@ -71,24 +67,6 @@ class Warehouse:
         return duration_s
 
 
-@contextmanager
-def assert_full_speed(agents: Sequence[Agent]) -> Iterator[None]:
-    has_ended = Event()
-
-    def watch_agents() -> None:
-        while not has_ended.is_set():
-            limited_s, description = measure_limits(agents, 1)
-            assert limited_s == 0, description
-
-    with ThreadPoolExecutor(1) as executor:
-        result = executor.submit(watch_agents)
-        try:
-            yield
-        finally:
-            has_ended.set()
-        result.result()
-
-
 @pytest.mark.cores(3)
 def test_wan_cut_with_two_byzantine_replicas_slows_no_robot(sandbox: Sandbox) -> None:
     cells = Cells(sandbox, ["north"])
@@ -122,7 +100,7 @@ def test_stopped_cell_affects_no_other(cells: Cells) -> None:
     with assert_full_speed(warehouse.robots):
         for server in *south.replicas, *south.gateways:
             server.kill_process()
-        warehouse.revoke_suspect(north)
+        warehouse.revoke_suspect(cells, "--cell=north")
         warehouse.assert_lift_works()
         wait_until(lambda: not south_robot.has_lease(), "the end of south's leases", 5)
 

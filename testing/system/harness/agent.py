@@ -4,8 +4,11 @@ import collections
 import json
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
+from threading import Event
 from typing import Any
 
 from .assertions import wait_until
@@ -106,3 +109,22 @@ def measure_limits(agents: Sequence[Agent], duration_s: float) -> tuple[float, s
 def wait_for_full_speed(agents: Sequence[Agent], duration_s: float = 1) -> None:
     """Waits until the mutual neighbours `agents` all keep their full speed for `duration_s`."""
     wait_until(lambda: not measure_limits(agents, duration_s)[0], "all robots have full speed")
+
+
+@contextmanager
+def assert_full_speed(agents: Sequence[Agent]) -> Iterator[None]:
+    """Asserts that none of the mutual neighbours `agents` is slowed during the block."""
+    has_ended = Event()
+
+    def watch_agents() -> None:
+        while not has_ended.is_set():
+            limited_s, description = measure_limits(agents, 1)
+            assert limited_s == 0, description
+
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(watch_agents)
+        try:
+            yield
+        finally:
+            has_ended.set()
+        result.result()
