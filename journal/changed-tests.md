@@ -8,7 +8,7 @@ existing scenarios and the limits of the field tests are unchanged. These checks
 | A robot's recovery after silent gateways | 300 ms, under 100 requests | 1,050 ms, under 30 | **A regression:** a silent robot retries once a second. The harness answers intermediate syncs itself, so the count can be too low. |
 | Items that a flooding robot gets through | 420 | 420, restored | Each key exchange step is charged for the grant that it can cause. |
 | A withholding gateway | One-sided contact | Mutual contact | A one-sided peer keeps its trust, but no longer leaves that gateway. |
-| Slowdown during a site's upgrade (`testing/agents`) | 5 s, rolling gateways | 60 s, one joint restart | The radio protocol changes. No measurement supports 60, and that phase checks neither degraded time nor leases. |
+| Slowdown during a site's upgrade (`testing/agents`) | 5 s, rolling gateways | 5 s, restored, for one joint restart | [Measured](upgrade-order.md#from-040). The next phase checks degraded time and leases. |
 | Refused writes on full disks without decisions | 0 | 7 to 84, and no replica may stop | [The attested time](bugs/backward-step-revives-leases.md) |
 | Covered seconds in `renewal/exposure.rs` | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
 | Expiry of a gateway's route | 15 s | 25 s | None |

@@ -81,3 +81,18 @@ All of this ran once more from 5bb1a37 to the release build of 1aba166, at a loa
 ## Not tested
 
 Separate machines, a lossy radio during the upgrade, several sites with old agents, and an upgrade from 6a42b68.
+
+## From 0.4.0
+
+The limit on a site's slowdown had become 60 s without a measurement. The script that should have measured it no longer ran: it gave old gateways a
+new setting, and reinstated a robot while the new client could only remove trust. Once repaired, it showed a worse problem. The feed protocol had changed,
+so old gateways lost their quorum at the third upgraded replica.
+
+| Order, with 40 real agents | Robots without a lease |
+|---|---|
+| Replicas one at a time, then each site | 64% of the replicas' phase on three seeds, and until the site's restart. That restart took 0.6 to 1.0 s. |
+| **One replica, then everything else at one instant** | 1.6 s at the restart, and never otherwise. The playbook, from the real packages on 20 containers, slowed 12 robots for 1.8 s and kept all 152 decisions. |
+
+Old gateways need five old replicas and new ones five new replicas, so no rolling order exists without a second feed version. The first replica shows that the
+new package can open a data directory, and leaves the gateways one spare. The cost is that all sites of a cluster slow down at the same time, and that a site which is left out
+stays slow. The limit is 5 s again, and the phases before and after the restart allow no lapsed lease.

@@ -61,13 +61,14 @@
   gather_facts: false
   vars:
     qlease_service: replica
+    qlease_is_deferred: "{{ qlease_is_replica_deferred }}"
   tasks: &upgrade_tasks
     - name: Upgrade the service if the others can replace it
       ansible.builtin.include_tasks: "tasks/{{ qlease_task_file }}"
       loop: ["check_{{ qlease_service }}_margin.yml", update_service.yml]
       loop_control:
         loop_var: qlease_task_file
-      when: qlease_service in qlease_running_services and qlease_is_outdated and (qlease_service == 'replica' or not qlease_has_old_gateway | bool)
+      when: qlease_service in qlease_running_services and qlease_is_outdated and not qlease_is_deferred | bool
 
 - name: Set up the sites and start the gateways that are not running
   hosts: gateways
@@ -105,9 +106,31 @@
   gather_facts: false
   vars:
     qlease_service: gateway
+    qlease_is_deferred: "{{ qlease_has_old_gateway }}"
   tasks: *upgrade_tasks
 
-- name: Prepare the gateways whose radio protocol changes
+- name: Prepare the other replicas if the protocols change
+  hosts: replicas
+  serial: 1
+  become: true
+  gather_facts: false
+  vars:
+    qlease_service: replica
+  tasks:
+    - name: Prepare the replica
+      when: qlease_service in qlease_running_services and qlease_is_outdated and qlease_is_replica_deferred | bool
+      block:
+        - name: Install the package and the configuration
+          ansible.builtin.include_tasks: "tasks/{{ qlease_task_file }}"
+          loop: [check_replica_margin.yml, prepare_service.yml]
+          loop_control:
+            loop_var: qlease_task_file
+
+        - name: Record that the replica needs a restart
+          ansible.builtin.set_fact:
+            qlease_has_prepared_replica: true
+
+- name: Prepare the gateways whose protocols change
   hosts: gateways
   become: true
   gather_facts: false
@@ -142,14 +165,14 @@
       vars:
         qlease_package: "{{ qlease_agent_package }}"
 
-- name: Restart the agents and those gateways together
-  hosts: "{{ 'gateways:robots' if qlease_agent_package_file is defined else 'gateways' }}"
+- name: Restart the agents and those servers together
+  hosts: "{{ 'replicas:gateways:robots' if qlease_agent_package_file is defined else 'replicas:gateways' }}"
   become: true
   gather_facts: false
   tasks:
     - name: Restart at one instant
       ansible.builtin.import_tasks: tasks/restart_together.yml
-      when: qlease_agent_hosts != [] or groups.gateways | map('extract', hostvars, 'qlease_has_old_gateway') | map('bool') is any
+      when: qlease_agent_hosts != [] or qlease_changes_protocol | bool
 
 - name: Publish the gateway addresses
   hosts: gateways

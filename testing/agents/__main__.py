@@ -19,7 +19,7 @@ from agents.phases import Figures
 
 CASES = ["direct", "shared-address", "nat", "isolated", "rate-limit"]
 FIRST_AGENT_PORT, FLOODER_ID, BOOT_SPREAD_S = 8000, "flooder", 2
-DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS, RESTART_SLOWDOWN_MAX_S = 0.1, 2500, 60
+DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS, RESTART_SLOWDOWN_MAX_S = 0.1, 2500, 5
 # The emulator agrees if each of these figures is within the relative or the absolute tolerance.
 TOLERANCES = {
     phases.FRAME_RATE_KEY: (0.1, 0),
@@ -138,7 +138,7 @@ def run_case(sandbox: Sandbox, arguments: argparse.Namespace) -> list[str]:
         case "rate-limit":
             network.limit_channel(arguments.capacity_mbit_s)
     deployment = Deployment(sandbox, arguments.binary)
-    deployment.start_servers()
+    deployment.start_servers(is_previous_release=arguments.upgrade_to is not None)
     robots = create_fleet(deployment, arguments)
     if arguments.case == "rate-limit":
         phases.wait_for_new_chains()

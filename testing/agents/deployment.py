@@ -26,17 +26,23 @@ class Deployment(Cluster):
     def list_replica_addresses(self, host: str = "") -> list[str]:
         return super().list_replica_addresses(SERVER_HOST)
 
-    def start_servers(self) -> None:
+    def start_servers(self, is_previous_release: bool) -> None:
         self.start_replicas()
         self.create_site(SITE, ZONE)
         for gateway, address in zip(self.create_gateways(2), GATEWAY_ADDRESSES, strict=True):
             # With offload, the rate limit would charge one frame's overhead for a whole reply.
             udp = {"segmentation_offload": False}
             update_config(gateway.config_file, listen_address=format_address(address), udp=udp)
-            # The gateways forward syncs to each other, as those of the simulator do.
+        if not is_previous_release:
+            self.configure_forwarding()
+        for gateway in self.gateways:
+            gateway.start_process()
+
+    def configure_forwarding(self) -> None:
+        """Make the gateways forward syncs to each other, as those of the simulator do."""
+        for gateway, address in zip(self.gateways, GATEWAY_ADDRESSES, strict=True):
             others = [format_address(other) for other in GATEWAY_ADDRESSES if other != address]
             update_config(gateway.config_file, forwarding_addresses=others)
-            gateway.start_process()
 
     def enrol_fleet(self, addresses: dict[str, tuple[Address, list[Address]]]) -> None:
         """`addresses` maps each robot ID to its listen address and its gateways."""

@@ -11,8 +11,6 @@ from agents.fleet import CHECK_INTERVAL_S, Robot, read_clock_s
 from agents.phases import STEADY_S, Figures, run_incident, start_agents
 
 Phase = Callable[[], Awaitable[Figures | None]]
-# Longer than a lease, so that the robots depend on a restarted server before the next one stops.
-SERVER_RESTART_INTERVAL_S = 4
 RECOVERY_TIMEOUT_S = 90
 LOAD_ROBOT_ID = "decision-load"
 
@@ -22,19 +20,28 @@ def plan_phases(
 ) -> list[tuple[str, Phase]]:
     return [
         ("client upgrade", partial(upgrade_client, deployment, binary)),
-        ("replica upgrade", partial(restart_replicas, deployment)),
-        ("site upgrade", partial(restart_site, deployment, robots)),
+        ("first replica", partial(run_with_decisions, deployment, restart_first_replica)),
+        ("joint restart", partial(run_with_decisions, deployment, partial(restart_others, robots))),
+        ("after the restart", partial(asyncio.sleep, STEADY_S)),
         ("incident", partial(run_incident, deployment, robots)),
         ("upgraded", partial(verify_backups, deployment, "after")),
     ]
 
 
-async def restart_site(deployment: Deployment, robots: list[Robot]) -> Figures:
-    """Restart the gateways and agents together, and measure the time until no robot is degraded."""
-    start_s = read_clock_s()
-    for gateway in deployment.gateways:
-        await asyncio.to_thread(deployment.restart_server, gateway)
-    await start_agents(deployment, robots, 0)
+async def restart_first_replica(deployment: Deployment) -> Figures:
+    await asyncio.to_thread(deployment.restart_server, deployment.replicas[0])
+    await asyncio.sleep(STEADY_S)
+    return {}
+
+
+async def restart_others(robots: list[Robot], deployment: Deployment) -> Figures:
+    """Restart all other processes together, and measure the time until no robot is degraded."""
+    deployment.configure_forwarding()
+    start_s, servers = read_clock_s(), [*deployment.replicas[1:], *deployment.gateways]
+    await asyncio.gather(
+        *(asyncio.to_thread(deployment.restart_server, server) for server in servers),
+        start_agents(deployment, robots, 0),
+    )
     degraded_at_s = read_clock_s()
     while (now_s := read_clock_s()) < min(degraded_at_s + STEADY_S, start_s + RECOVERY_TIMEOUT_S):
         if any(robot.is_degraded(now_s, set(robots)) for robot in robots):
@@ -55,29 +62,31 @@ async def upgrade_client(deployment: Deployment, binary: Path) -> None:
     await verify_backups(deployment, "before")
 
 
-async def restart_replicas(deployment: Deployment) -> Figures:
-    """Restart the replicas in turn while decisions are made, and check that each applied once."""
+async def run_with_decisions(
+    deployment: Deployment, restart_processes: Callable[[Deployment], Awaitable[Figures]]
+) -> Figures:
+    """Run `restart_processes` while decisions are made, and check that each applied once."""
 
     async def read_record_version() -> int:
         [output] = await run_commands(deployment, f"robot list {LOAD_ROBOT_ID} --output json")
         return int(json.loads(output)[0]["version"])
 
-    async def restart_each_server() -> None:
-        for replica in deployment.replicas:
-            await asyncio.to_thread(deployment.restart_server, replica)
-            await asyncio.sleep(SERVER_RESTART_INTERVAL_S)
-
     first_version, decision_count = await read_record_version(), 0
-    restarts = asyncio.create_task(restart_each_server())
+    restarts = asyncio.ensure_future(restart_processes(deployment))
     while not restarts.done():
-        for action in ("revoke", "reinstate"):
-            await run_commands(deployment, f"robot {action} {LOAD_ROBOT_ID} --reason load --yes")
-            decision_count += 1
-    await restarts
+        for action in ("revoke", "reinstate --all-revocations"):
+            command = f"robot {action} {LOAD_ROBOT_ID} --reason load --yes"
+            result = await asyncio.to_thread(deployment.run_qlease, command, check=False)
+            if result.returncode == 0:
+                decision_count += 1
+            # Until the last replica is upgraded, the new client only removes trust.
+            elif action == "revoke" or "upgrade is not complete" not in result.stderr:
+                raise RuntimeError(f"{command} exited with {result.returncode}: {result.stderr}")
+    figures = await restarts
     applied_count = await read_record_version() - first_version
     if applied_count != decision_count:
         raise RuntimeError(f"{applied_count} decisions were applied, expected {decision_count}")
-    return {"decision_count": decision_count}
+    return figures | {"decision_count": decision_count}
 
 
 async def verify_backups(deployment: Deployment, name: str) -> None:

@@ -2,6 +2,8 @@
 
 import shutil
 import threading
+import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -12,6 +14,7 @@ from .harness import (
     REPOSITORY,
     Cluster,
     Operator,
+    Process,
     Replica,
     Sandbox,
     measure_limits,
@@ -19,13 +22,15 @@ from .harness import (
     wait_for_full_speed,
     wait_until,
 )
+from .harness.agent import assert_full_speed
+from .harness.assertions import assert_figure
 from .harness.contacts import list_contact_ids, read_exposure
 from .harness.fleet import list_limit_reasons, start_fleet
 from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
 from .test_resend import save_revocation
 
 OLD_RULES_VERSION, NEW_RULES_VERSION = 4, 5
-SITE_SLOWDOWN_MAX_S = 60
+SITE_SLOWDOWN_MAX_S = 5
 
 
 @pytest.fixture
@@ -49,6 +54,15 @@ def restart_replica(replica: Replica, program: Path, is_emptied: bool = False) -
     replica.command[0] = program
     replica.start_process()
     replica.wait_for_readiness()
+
+
+def upgrade_together(processes: Sequence[Process]) -> None:
+    def upgrade_process(process: Process) -> None:
+        process.command[0] = QLEASE.with_name(Path(str(process.command[0])).name)
+        process.restart_process()
+
+    with ThreadPoolExecutor(len(processes)) as executor:
+        list(executor.map(upgrade_process, processes))
 
 
 def get_rules_version(operator: Operator) -> int:
@@ -145,33 +159,23 @@ def test_replicas_upgrade_under_load(old: Cluster, new: Operator, activator: str
 
 
 @pytest.mark.cores(2)
-def test_site_upgrades_after_replicas_with_one_slowdown(old: Cluster, new: Operator) -> None:
+def test_fleet_upgrades_with_one_slowdown(old: Cluster, new: Operator) -> None:
     gateways = old.start_gateways()
     agents = start_fleet(old, 12)
+    with assert_full_speed(agents[:-1]):
+        restart_replica(old.replicas[0], QLEASE)
+        new.submit_change("robot revoke", agents[-1].robot_id)
+        revoked_agent = agents.pop()
+        wait_until(lambda: not revoked_agent.has_lease(), "the end of the lease", 5)
+        time.sleep(5)
 
-    def upgrade_replicas() -> None:
-        for replica in old.replicas:
-            restart_replica(replica, QLEASE)
+    start_time = time.monotonic()
+    upgrade_together([*old.replicas[1:], *gateways, *agents, revoked_agent])
+    wait_until(lambda: not any(list_limit_reasons(agents)), "full speed")
+    assert_figure("slowdown, s", time.monotonic() - start_time, maximum=SITE_SLOWDOWN_MAX_S)
+    with assert_full_speed(agents):
         wait_for_activation(new)
-
-    with ThreadPoolExecutor() as executor:
-        upgrade = executor.submit(upgrade_replicas)
-        while not upgrade.done():
-            limited_s, description = measure_limits(agents, 1)
-            assert limited_s == 0, description
-        upgrade.result()
-    # The previous release's gateways and agents follow a decision under the new rules.
-    new.submit_change("robot revoke", agents[-1].robot_id)
-    revoked_agent = agents.pop()
-    wait_until(lambda: not revoked_agent.has_lease(), "the end of the lease", 5)
-    limited_s, description = measure_limits(agents, 5)
-    assert limited_s == 0, description
-
-    processes = [*gateways, *agents, revoked_agent]
-    for process in processes:
-        process.command[0] = QLEASE.with_name(Path(str(process.command[0])).name)
-        process.restart_process()
-    wait_until(lambda: not any(list_limit_reasons(agents)), "full speed", SITE_SLOWDOWN_MAX_S)
+        old.start_replicas()
     wait_for_full_speed(agents)
     gateways[0].stop_process()
     limited_s, description = measure_limits(agents, 12)
@@ -215,7 +219,6 @@ def test_stored_contacts_survive_the_upgrade_of_their_gateway(old: Cluster, new:
     witness.check_surroundings(["suspect"])
     wait_until(lambda: has_contact(old, "suspect", "witness"), "the contact is reported")
     witness.kill_process()
-    gateway.command[0] = QLEASE
-    gateway.restart_process()
+    upgrade_together([*old.replicas, gateway])
     wait_until(lambda: has_contact(new, "suspect", "witness"), "the contact is loaded", 15)
     assert has_contact(new, "witness", "suspect")

@@ -48,9 +48,12 @@ qlease_verified_backups: >-
   {{ (qlease_verification.results | default([]) + qlease_file_verification.results | default([]))
      | selectattr('rc', 'defined') | selectattr('rc', 'eq', 0) | list }}
 
-# An agent gets leases only from a gateway with its version of the radio protocol.
+# Replicas, gateways and agents work together only with equal versions of the feed and radio protocols.
 qlease_radio_protocol: 3
 qlease_has_old_gateway: >-
   {{ 'gateway' in qlease_running_services | default([]) and qlease_recorded.qlease_gateway.radio_protocol | default(0) != qlease_radio_protocol }}
+qlease_changes_protocol: "{{ groups.gateways | map('extract', hostvars, 'qlease_has_old_gateway') | map('bool') is any }}"
+# Old gateways need a quorum of old replicas, so only one replica tries the new package before them.
+qlease_is_replica_deferred: "{{ qlease_changes_protocol | bool and qlease_replica.id | default(0) > 0 }}"
 qlease_agent_hosts: "{{ groups.robots | default([]) if qlease_agent_package_file is defined else [] }}"
 qlease_agent_package_path: "{{ [qlease_deployment_file | dirname, qlease_agent_package_file | default('')] | path_join }}"

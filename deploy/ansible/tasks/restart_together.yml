@@ -14,6 +14,17 @@
          | difference(qlease_gateways | selectattr('qlease_is_prepared', 'defined') | map(attribute='qlease_gateway.site')) }}
   run_once: true
 
+# The new gateways need a quorum of new replicas.
+- name: Require the deferred replicas
+  ansible.builtin.assert:
+    that: qlease_old_replicas | length <= (qlease_replica_hosts | length - 1) // 3 - qlease_fault_margin_min | int
+    fail_msg: The replicas {{ qlease_old_replicas | join(', ') }} are not prepared for the upgrade, so nothing is restarted.
+    quiet: true
+  vars:
+    qlease_old_replicas: "{{ qlease_replica_hosts | difference(ansible_play_hosts) }}"
+  run_once: true
+  when: ansible_play_hosts | map('extract', hostvars) | selectattr('qlease_has_prepared_replica', 'defined') | list != []
+
 # Ansible reaches only a few hosts at a time.
 - name: Choose the time of the restart
   ansible.builtin.set_fact:
@@ -24,7 +35,8 @@
   when: qlease_units != []
   vars:
     qlease_units: >-
-      {{ (['qlease-gateway'] if qlease_has_old_gateway | bool else []) + (['qlease-agent'] if qlease_agent_checksum is defined else []) }}
+      {{ ([qlease_replica_unit] if qlease_has_prepared_replica is defined else [])
+         + (['qlease-gateway'] if qlease_has_old_gateway | bool else []) + (['qlease-agent'] if qlease_agent_checksum is defined else []) }}
   block:
     - name: Schedule the restart
       ansible.builtin.command:
@@ -50,6 +62,12 @@
     dest: /etc/ansible/facts.d/qlease_agent.fact
     mode: "644"
   when: qlease_agent_checksum is defined
+
+- name: Record the replica once it is ready
+  ansible.builtin.include_tasks: record_service.yml
+  vars:
+    qlease_service: replica
+  when: qlease_has_prepared_replica is defined
 
 - name: Record the gateway once it is ready
   ansible.builtin.include_tasks: record_service.yml
