@@ -9,6 +9,7 @@ mod holder;
 mod notice;
 mod robot;
 mod rules;
+mod transfer;
 
 use std::fmt::Debug;
 use std::hash::Hash;
@@ -23,6 +24,7 @@ use crate::holder::HolderModel;
 use crate::notice::NoticeModel;
 use crate::robot::RobotModel;
 use crate::rules::{Configuration, MUTANTS, Rules};
+use crate::transfer::TransferModel;
 
 const SAFETY_PROPERTY: &str = "safety";
 const THREAD_COUNT_MAX: usize = 8;
@@ -101,6 +103,7 @@ fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResul
         Configuration::Holder => check_model(HolderModel { rules }),
         Configuration::Notice => check_model(NoticeModel { rules }),
         Configuration::CarryOver => check_model(CarryOverModel { rules }),
+        Configuration::Transfer => check_model(TransferModel { rules }),
         _ => check_model(AuthorityModel {
             rules,
             configuration,

@@ -50,6 +50,14 @@ pub(crate) struct Rules {
     pub(crate) checks_header_chain: bool,
     pub(crate) checks_proof_window: bool,
     pub(crate) checks_removals_after_proof: bool,
+    pub(crate) receives_revocations: bool,
+    pub(crate) receives_only_same_robot: bool,
+    pub(crate) departs_at_version: bool,
+    pub(crate) waits_before_activation: bool,
+    pub(crate) cancels_only_after_change: bool,
+    pub(crate) reads_until_stable: bool,
+    pub(crate) revokes_only_named_move: bool,
+    pub(crate) follows_rejections: bool,
 }
 
 impl Default for Rules {
@@ -95,6 +103,14 @@ impl Default for Rules {
             checks_header_chain: true,
             checks_proof_window: true,
             checks_removals_after_proof: true,
+            receives_revocations: true,
+            receives_only_same_robot: true,
+            departs_at_version: true,
+            waits_before_activation: true,
+            cancels_only_after_change: true,
+            reads_until_stable: true,
+            revokes_only_named_move: true,
+            follows_rejections: true,
         }
     }
 }
@@ -118,10 +134,12 @@ pub(crate) enum Configuration {
     Notice,
     /// A robot that keeps a neighbour's grant across site versions.
     CarryOver,
+    /// Cells between which a robot moves while it is revoked.
+    Transfer,
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
@@ -130,6 +148,7 @@ impl Configuration {
         Self::Holder,
         Self::Notice,
         Self::CarryOver,
+        Self::Transfer,
     ];
 }
 
@@ -137,8 +156,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 36] = {
-    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures};
+pub(crate) const MUTANTS: [Mutant; 44] = {
+    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures, Transfer};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -176,5 +195,13 @@ pub(crate) const MUTANTS: [Mutant; 36] = {
         ("unchained-headers", CarryOver, |rules| rules.checks_header_chain = false),
         ("proof-before-gap", CarryOver, |rules| rules.checks_proof_window = false),
         ("proof-before-removal", CarryOver, |rules| rules.checks_removals_after_proof = false),
+        ("move-drops-revocations", Transfer, |rules| rules.receives_revocations = false),
+        ("duplicate-replaces-departed", Transfer, |rules| rules.receives_only_same_robot = false),
+        ("departure-without-version", Transfer, |rules| rules.departs_at_version = false),
+        ("activation-without-wait", Transfer, |rules| rules.waits_before_activation = false),
+        ("cancellation-before-change", Transfer, |rules| rules.cancels_only_after_change = false),
+        ("one-read-of-each-cell", Transfer, |rules| rules.reads_until_stable = false),
+        ("revocation-of-any-incoming", Transfer, |rules| rules.revokes_only_named_move = false),
+        ("rejection-is-success", Transfer, |rules| rules.follows_rejections = false),
     ]
 };

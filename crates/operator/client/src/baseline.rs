@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qlease_core::RobotId;
-use qlease_registry::{RobotAction, RobotChange, RobotDetails};
+use qlease_registry::{RobotChange, RobotDetails};
 use serde::{Deserialize, Serialize};
 
 /// The part of the audit log that certainly precedes the signature of a change.
@@ -39,7 +39,7 @@ impl Baseline {
         details: &RobotDetails,
     ) -> Option<u64> {
         let (version, facts) = (details.record.version, &details.facts);
-        let is_revocation = matches!(removal.action, RobotAction::Revoke | RobotAction::Block);
+        let is_revocation = removal.action.is_revocation();
         let sequence = match self.versions.get(&removal.robot_id) {
             Some(&previewed) if previewed == version => 0,
             Some(_) => facts.get_last_trust_sequence(),

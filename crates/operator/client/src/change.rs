@@ -25,7 +25,10 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use qlease_core::{Digest, WallTime};
-use qlease_registry::{Decision, EntryError, Outcome, RobotAction, RobotChange, SignedDecision};
+use qlease_registry::{
+    Decision, EntryError, Outcome, RobotAction, RobotChange, RobotRecord, RobotStatus,
+    SignedDecision,
+};
 
 pub use self::state::SignedChange;
 use self::state::{AttemptResult, DecisionAttempts};
@@ -137,7 +140,13 @@ impl Client {
                 client
             };
         };
-        if (records.iter().flatten()).all(|record| record.enrolment.is_none()) {
+        // A robot that has left since the preview may be a duplicate of the one that was revoked.
+        let is_relevant = |record: &RobotRecord| {
+            record.enrolment.is_some()
+                || record.status == RobotStatus::Departed
+                    && record.last_sequence > change.plan.baseline.known_sequence
+        };
+        if !records.iter().flatten().any(is_relevant) {
             change.decisions.clear();
             change.states.clear();
         }
@@ -273,7 +282,13 @@ impl Client {
             .list_entries()
             .map(|(entry, _)| entry.robot_id.clone())
             .collect();
-        sent_ids.retain(|id| !change.plan.other_cell_ids.contains(id));
+        let moved_ids = BTreeSet::from_iter(
+            change
+                .list_moved_ids()
+                .into_iter()
+                .chain(&change.handed_over_ids),
+        );
+        sent_ids.retain(|id| !change.plan.other_cell_ids.contains(id) && !moved_ids.contains(id));
         if sent_ids.is_empty() {
             return Ok(());
         }

@@ -133,8 +133,6 @@ pub enum InputError {
     RepeatedCluster(CellName, CellName),
     #[error("{id} names a robot in each of the cells {}; choose one with --cell", join_items(.cells, ", "))]
     DuplicateId { id: RobotId, cells: Vec<CellName> },
-    #[error("site {0:?} is in cell {1}, and a robot moves only within its cell")]
-    SiteInOtherCell(String, CellName),
     #[error("selecting by zone needs a site")]
     ZoneWithoutSite,
     #[error("robot {0} is not enrolled")]

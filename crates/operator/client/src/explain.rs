@@ -177,6 +177,16 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
             format!("The robot was retired{}.", describe_retirement()),
             "Retirement is permanent. Enrol the machine with a new ID and a new key.",
         ),
+        RobotStatus::Incoming => Finding::new(
+            "incoming",
+            "The robot is moving here from another cell, and gets no lease yet.",
+            "If this lasts, run `qlease decision resend --moves`.",
+        ),
+        RobotStatus::Departed => Finding::new(
+            "departed",
+            "The robot has moved to another cell.",
+            "Explain it with a configuration of all cells, and without --cell.",
+        ),
         RobotStatus::Active if robot.zones.is_empty() => Finding::new(
             "no_zones",
             "The robot is admitted to no zone, so no peer trusts it.",

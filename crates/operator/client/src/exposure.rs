@@ -234,18 +234,30 @@ impl Client {
         since: WallTime,
         site_id: Option<SiteId>,
     ) -> Result<Vec<RobotId>, ClientError> {
-        let [retired_filter, released_filter] = [RobotStatus::Retired, RobotStatus::Unenrolled]
-            .map(|status| RobotFilter {
-                status: Some(status),
-                ..RobotFilter::default()
-            });
-        let (retired, released, earlier_sequence) = tokio::try_join!(
+        let [retired_filter, departed_filter, released_filter] = [
+            RobotStatus::Retired,
+            RobotStatus::Departed,
+            RobotStatus::Unenrolled,
+        ]
+        .map(|status| RobotFilter {
+            status: Some(status),
+            ..RobotFilter::default()
+        });
+        let list_departed = async {
+            match self.has_latest_rules().await? {
+                true => self.list_robots(&departed_filter).await,
+                false => Ok(Vec::new()),
+            }
+        };
+        let (departed, retired, released, earlier_sequence) = tokio::try_join!(
+            list_departed,
             self.list_robots(&retired_filter),
             self.list_robots(&released_filter),
             self.find_sequence_before(since)
         )?;
         let robots = retired
             .iter()
+            .chain(&departed)
             .chain(&released)
             .filter(|(_, record)| record.last_sequence > earlier_sequence);
         let cursors = Vec::from_iter(robots.map(|(id, record)| (id, record.last_sequence)));
@@ -253,7 +265,7 @@ impl Client {
         let walk = self.walk_histories(cursors, usize::MAX, |entry, change, _| {
             let is_retirement = matches!(
                 change.action,
-                RobotAction::Retire | RobotAction::RetireInactive { .. }
+                RobotAction::Retire | RobotAction::RetireInactive { .. } | RobotAction::Depart(_)
             );
             if is_retirement && entry.get_time() >= since {
                 sequences.insert(change.robot_id.clone(), entry.record.sequence);

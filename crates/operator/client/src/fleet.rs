@@ -11,6 +11,7 @@ mod plan;
 mod proposal;
 mod reader;
 mod reads;
+mod transfer;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -236,6 +237,14 @@ impl Fleet {
             other_cells: Vec::new(),
             unusable_cells: Vec::new(),
             has_chosen_cells: false,
+        }
+    }
+
+    /// Returns the fleet without its narrowing.
+    fn select_all_cells(&self) -> Self {
+        Self {
+            unusable_cells: self.unusable_cells.clone(),
+            ..Self::from_cells(self.iter_all_cells().cloned().collect())
         }
     }
 

@@ -82,6 +82,7 @@ impl Client {
                 continue;
             }
             let verb = match entry.change.action {
+                _ if details.record.status.is_of_transfer() => "moved",
                 RobotAction::Revoke | RobotAction::Block => "lifted",
                 _ => "undone",
             };
@@ -168,7 +169,7 @@ fn is_in_force(entry: &AppliedEntry<'_>, details: &RobotDetails) -> bool {
     };
     let is_active = record.status == RobotStatus::Active;
     match &entry.change.action {
-        RobotAction::Revoke | RobotAction::Block => {
+        action if action.is_revocation() => {
             record.status == RobotStatus::Retired
                 || revocations
                     .iter()

@@ -134,7 +134,9 @@ fn plan_creation(
 
 fn get_removal_action(status: RobotStatus) -> Option<RobotAction> {
     match status {
-        RobotStatus::Revoked => Some(RobotAction::Revoke),
+        RobotStatus::Revoked | RobotStatus::Incoming | RobotStatus::Departed => {
+            Some(RobotAction::Revoke)
+        }
         RobotStatus::Retired => Some(RobotAction::Retire),
         RobotStatus::Active | RobotStatus::Unenrolled => None,
     }

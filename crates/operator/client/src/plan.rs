@@ -5,11 +5,11 @@
 
 mod reinstatement;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use qlease_core::RobotId;
-use qlease_registry::{Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role};
+use qlease_core::{Digest, RobotId};
+use qlease_registry::{Labels, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, Transfer};
 
 use crate::fleet::{FleetReader, RecordScope, Urgency};
 use crate::input::{resembles_id, scan_words};
@@ -17,11 +17,14 @@ use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::selection::Lookup;
 use crate::{
     Baseline, ChangePlan, Client, ClientError, InputError, PlanOptions, RobotOperation, Selection,
-    Selector, SiteDirectory, UnappliedCause, add_cell_prefix,
+    Selector, UnappliedCause, add_cell_prefix,
 };
 
 /// Most label keys that an error lists.
 const LISTED_KEY_COUNT_MAX: usize = 20;
+
+/// Most times that a plan is read because robots move between cells.
+const PLAN_READ_COUNT_MAX: usize = 3;
 
 /// The plans of the cells that answered.
 #[derive(Default)]
@@ -40,6 +43,8 @@ struct CellDraft {
     selection: Selection,
     role: Role,
     plan: ChangePlan,
+    /// The move of each incoming robot that is revoked.
+    transfers: BTreeMap<RobotId, Transfer>,
 }
 
 impl FleetReader {
@@ -51,9 +56,32 @@ impl FleetReader {
         options: PlanOptions,
         urgency: Urgency,
     ) -> Result<CellPlans, ClientError> {
+        self.probe_cells(selector.list_words()?, urgency).await;
+        let mut read_count = 0;
+        loop {
+            let result = self.read_plans(selector, operation, options).await;
+            let moved_ids = self.list_concurrent_moves().await;
+            read_count += 1;
+            if moved_ids.is_empty() || read_count == PLAN_READ_COUNT_MAX {
+                let mut plans = result?;
+                for id in &moved_ids {
+                    let message =
+                        "robot moved between cells during the preview, which may have missed it";
+                    (plans.notes).add_unapplied_id(id, UnappliedCause::Excluded, message.into());
+                }
+                return Ok(plans);
+            }
+        }
+    }
+
+    async fn read_plans(
+        &self,
+        selector: &Selector,
+        operation: &RobotOperation,
+        options: PlanOptions,
+    ) -> Result<CellPlans, ClientError> {
         let mut plans = CellPlans::default();
         plans.notes.options = options;
-        self.probe_cells(selector.list_words()?, urgency).await;
         let targets = match selector.ids.is_empty() {
             true => Vec::from_iter(
                 self.list_selected_cells()
@@ -77,10 +105,17 @@ impl FleetReader {
                 selection,
                 role,
                 mut plan,
+                transfers,
             },
         ) in drafts
         {
-            plan.add_changes(&selection.sites, &selection.robots, operation, &role);
+            plan.add_changes(&selection, &transfers, operation, &role);
+            for (id, _) in
+                (transfers.iter()).filter(|(_, transfer)| !self.has_cluster(transfer.peer))
+            {
+                let message = "robot is moving here from a cell that is not selected, and may still be trusted there";
+                plan.add_unapplied_id(id, UnappliedCause::Excluded, message.into());
+            }
             let sequences = (selection.robots.iter()).map(|(_, record)| record.last_sequence);
             plan.baseline = Baseline::from_sequence(sequences.max().unwrap_or(0));
             plans.parts.push((cell, plan));
@@ -110,7 +145,9 @@ impl FleetReader {
             self.exclude_compound_ids(&mut robots, notes).await;
         }
         if !self.is_complete() {
-            let unknown = robots.extract_if(.., |(_, record)| !lookup.is_known(record));
+            let unknown = robots.extract_if(.., |(_, record)| {
+                !lookup.is_known(record) || record.status == RobotStatus::Departed
+            });
             plans.unresolved_ids.extend(unknown.map(|(id, _)| id));
             let is_unknown = |note: &mut crate::UnappliedId| note.cause == UnappliedCause::Unknown;
             let unknown = notes.not_applied.extract_if(.., is_unknown);
@@ -148,7 +185,9 @@ impl FleetReader {
         ) {
             let robots = parts.iter().flat_map(|(_, robots)| robots);
             let mut seen_ids = BTreeSet::new();
-            let mut enrolled = robots.filter(|(_, record)| record.enrolment.is_some());
+            let mut enrolled = robots.filter(|(_, record)| {
+                record.enrolment.is_some() && record.status != RobotStatus::Incoming
+            });
             if let Some((id, _)) = enrolled.find(|(id, _)| !seen_ids.insert(id)) {
                 let cells = parts.iter().filter(|(_, robots)| has_id(robots, id));
                 let cells = cells
@@ -244,6 +283,7 @@ impl Client {
                 selection,
                 role,
                 plan,
+                transfers: BTreeMap::new(),
             });
         }
         let (Selection { sites, mut robots }, role) = tokio::try_join!(
@@ -263,8 +303,26 @@ impl Client {
             }
             _ => {}
         }
+        let is_incoming = |(_, record): &&(_, RobotRecord)| {
+            record.status == RobotStatus::Incoming && *operation == RobotOperation::Revoke
+        };
+        let incoming = Vec::from_iter(robots.iter().filter(is_incoming));
+        let mut transfers = BTreeMap::new();
+        if !incoming.is_empty() {
+            let ids = incoming.iter().map(|(id, _)| id.clone()).collect();
+            for ((id, details), (_, record)) in (self.read_stored_details(ids).await?)
+                .into_iter()
+                .zip(incoming)
+            {
+                // The record may be of a later move, of which the other cells were not asked.
+                let transfer =
+                    (details.facts.transfer).filter(|_| details.record.version == record.version);
+                transfers.extend(transfer.map(|transfer| (id, *transfer)));
+            }
+        }
         let selection = Selection { sites, robots };
         Ok(CellDraft {
+            transfers,
             selection,
             role,
             plan,
@@ -353,8 +411,8 @@ impl ChangePlan {
 
     fn add_changes(
         &mut self,
-        sites: &SiteDirectory,
-        robots: &[(RobotId, RobotRecord)],
+        Selection { sites, robots }: &Selection,
+        transfers: &BTreeMap<RobotId, Transfer>,
         operation: &RobotOperation,
         role: &Role,
     ) {
@@ -362,6 +420,13 @@ impl ChangePlan {
             let action = (operation.plan_action(sites, robot_id, record))
                 .map_err(|error| error.to_string())
                 .and_then(|action| {
+                    if record.status == RobotStatus::Incoming && action == RobotAction::Revoke {
+                        // Without the move's ID it is rejected, and then follows the robot.
+                        let transfer_id = transfers
+                            .get(robot_id)
+                            .map_or(Digest::ZERO, |transfer| transfer.id);
+                        return Ok(RobotAction::RevokeIncoming { transfer_id });
+                    }
                     action
                         .check_entry(role, record)
                         .map_err(|error| error.to_string())?;

@@ -259,7 +259,17 @@ impl SiteDirectory {
             RobotAction::LiftRevocation { digest, .. } => {
                 format!("revocation {digest}; the robot stays revoked")
             }
+            RobotAction::Receive(arrival) => format!(
+                "{}; key {}; from cluster {}",
+                describe_placement(arrival.site_id, &arrival.zones),
+                arrival.transfer.key_hash,
+                arrival.transfer.peer
+            ),
+            RobotAction::Depart(transfer) => format!("to cluster {}", transfer.peer),
             RobotAction::Revoke
+            | RobotAction::RevokeIncoming { .. }
+            | RobotAction::Activate { .. }
+            | RobotAction::CancelTransfer { .. }
             | RobotAction::Block
             | RobotAction::Release { .. }
             | RobotAction::Reinstate { .. }

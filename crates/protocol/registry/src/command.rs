@@ -204,13 +204,29 @@ pub enum RobotAction {
     },
     /// Does `Retire` for a revoked or retired robot that has not changed since `expected_version`.
     RetireInactive { expected_version: u64 },
+    /// Starts a move from another cell. The ID must be unenrolled or departed.
+    Receive(Box<crate::Arrival>),
+    /// Gives the robot up to the cell that has received it.
+    Depart(Box<crate::Transfer>),
+    /// Ends a move after its `Depart`. The robot becomes active, unless it is revoked.
+    Activate { expected_version: u64 },
+    /// Ends a move that can have no `Depart`.
+    CancelTransfer { expected_version: u64 },
+    /// Does `Revoke`, and also applies while the robot is incoming by this move.
+    RevokeIncoming { transfer_id: Digest },
 }
 
 impl RobotAction {
     /// Returns the precondition, or `None` if the action applies at any version.
     pub fn get_expected_version(&self) -> Option<u64> {
         match self {
-            Self::RemoveZones { .. } | Self::Revoke | Self::Retire | Self::Block => None,
+            Self::RemoveZones { .. }
+            | Self::Revoke
+            | Self::Retire
+            | Self::Block
+            | Self::RevokeIncoming { .. } => None,
+            Self::Receive(arrival) => Some(arrival.expected_version),
+            Self::Depart(transfer) => Some(transfer.source_version),
             Self::Enrol {
                 expected_version, ..
             }
@@ -222,6 +238,8 @@ impl RobotAction {
             }
             | Self::Reinstate { expected_version }
             | Self::Release { expected_version }
+            | Self::Activate { expected_version }
+            | Self::CancelTransfer { expected_version }
             | Self::RetireInactive { expected_version }
             | Self::LiftRevocation {
                 expected_version, ..
@@ -243,9 +261,24 @@ impl RobotAction {
         self.get_expected_version().is_none() || matches!(self, Self::RetireInactive { .. })
     }
 
-    /// Returns whether the action adds trust, or brings the robot closer to it.
+    /// Returns whether the action adds a revocation.
+    pub fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::Revoke | Self::Block | Self::RevokeIncoming { .. }
+        )
+    }
+
+    /// Returns whether the action adds trust, or brings the robot closer to it. Of a move, `Receive` does.
     pub fn adds_trust(&self) -> bool {
-        !self.only_removes_trust() && !matches!(self, Self::SetLabels { .. })
+        !self.only_removes_trust()
+            && !matches!(
+                self,
+                Self::SetLabels { .. }
+                    | Self::Depart(_)
+                    | Self::Activate { .. }
+                    | Self::CancelTransfer { .. }
+            )
     }
 
     /// Returns whether the action can invalidate a grant, which peers then trust for up to the
@@ -258,6 +291,8 @@ impl RobotAction {
             | Self::RetireInactive { .. }
             | Self::Block
             | Self::Move { .. }
+            | Self::Depart(_)
+            | Self::RevokeIncoming { .. }
             | Self::RotateKey { .. } => true,
             Self::Enrol { .. }
             | Self::EnrolRevoked { .. }
@@ -265,12 +300,15 @@ impl RobotAction {
             | Self::Reinstate { .. }
             | Self::SetLabels { .. }
             | Self::LiftRevocation { .. }
+            | Self::Receive(_)
+            | Self::Activate { .. }
+            | Self::CancelTransfer { .. }
             | Self::Release { .. } => false,
         }
     }
 
     /// Every result of [`Self::get_name`].
-    pub const NAMES: [&str; 13] = [
+    pub const NAMES: [&str; 17] = [
         "enrol",
         "admit",
         "remove_zones",
@@ -284,6 +322,10 @@ impl RobotAction {
         "lift_revocation",
         "release",
         "enrol_revoked",
+        "receive",
+        "depart",
+        "activate",
+        "cancel_move",
     ];
 
     /// Returns the name that output and the audit log use.
@@ -292,7 +334,7 @@ impl RobotAction {
             Self::Enrol { .. } => "enrol",
             Self::Admit { .. } => "admit",
             Self::RemoveZones { .. } => "remove_zones",
-            Self::Revoke => "revoke",
+            Self::Revoke | Self::RevokeIncoming { .. } => "revoke",
             Self::Reinstate { .. } => "reinstate",
             Self::Move { .. } => "move",
             Self::Retire | Self::RetireInactive { .. } => "retire",
@@ -302,6 +344,10 @@ impl RobotAction {
             Self::LiftRevocation { .. } => "lift_revocation",
             Self::Release { .. } => "release",
             Self::EnrolRevoked { .. } => "enrol_revoked",
+            Self::Receive(_) => "receive",
+            Self::Depart(_) => "depart",
+            Self::Activate { .. } => "activate",
+            Self::CancelTransfer { .. } => "cancel_move",
         }
     }
 }

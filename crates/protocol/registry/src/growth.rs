@@ -91,6 +91,8 @@ impl Registry {
         }
         match action {
             RobotAction::RotateKey { .. }
+            | RobotAction::Depart(_)
+            | RobotAction::CancelTransfer { .. }
             | RobotAction::Retire
             | RobotAction::RetireInactive { .. } => record.get_site_id().map(LimitScope::Site),
             RobotAction::Block if record.status == RobotStatus::Unenrolled => {
@@ -149,6 +151,7 @@ impl Registry {
             {
                 Some(LimitScope::Site(site_id))
             }
+            RobotAction::Receive(ref arrival) => Some(LimitScope::Site(arrival.site_id)),
             RobotAction::RotateKey { .. } => record.get_site_id().map(LimitScope::Site),
             RobotAction::Block if record.status == RobotStatus::Unenrolled => {
                 Some(LimitScope::Operator(author))

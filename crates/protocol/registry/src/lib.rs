@@ -45,6 +45,7 @@ mod search;
 mod site;
 mod site_retirement;
 mod site_settings;
+mod transfer;
 mod typography;
 mod validation;
 
@@ -97,5 +98,6 @@ pub use rules::RulesVersion;
 pub use search::{LogFilter, LogMatches, LogSearch, SearchRow};
 pub use site::Site;
 pub use site_settings::{SiteSettings, SiteSettingsChange};
+pub use transfer::{Arrival, Transfer};
 pub use typography::{fold_typography, is_invisible_character};
 pub use validation::{ValidationError, validate_name};

@@ -44,7 +44,9 @@ impl Role {
         match self {
             Self::Responder(_) => matches!(
                 action,
-                RobotAction::Revoke | RobotAction::RemoveZones { .. }
+                RobotAction::Revoke
+                    | RobotAction::RevokeIncoming { .. }
+                    | RobotAction::RemoveZones { .. }
             ),
             _ => self.can_add_trust(),
         }

@@ -244,4 +244,16 @@ pub enum EntryError {
     SiteNotEmpty { robot_count: u32 },
     #[error("robot has gained trust since the removal was signed")]
     TrustAdded,
+    #[error("robot has moved to another cell")]
+    Departed,
+    #[error(
+        "robot is moving here from another cell; `qlease decision resend --moves` finishes that"
+    )]
+    Incoming,
+    #[error("robot is not moving here")]
+    NotIncoming,
+    #[error(
+        "another robot with this ID has left this cell; an administrator must release the ID here"
+    )]
+    OtherRobotDeparted,
 }

@@ -46,6 +46,10 @@ pub enum RobotStatus {
     Revoked,
     /// The robot has no key, and its ID cannot be enrolled until an administrator releases it.
     Retired,
+    /// The robot is moving here from another cell, and has no grant yet.
+    Incoming,
+    /// The robot has moved to another cell, and can return.
+    Departed,
 }
 
 /// The key and placement of an enrolled robot. A revoked robot keeps them.
@@ -90,7 +94,12 @@ impl RobotRecord {
     }
 
     /// Applies an `action` that is known to be valid. `grant_index` is the robot's leaf afterwards.
-    pub(crate) fn apply_action(&mut self, action: &RobotAction, grant_index: GrantIndex) {
+    pub(crate) fn apply_action(
+        &mut self,
+        action: &RobotAction,
+        grant_index: GrantIndex,
+        has_revocations: impl Fn() -> bool,
+    ) {
         match (action, &mut self.enrolment) {
             (
                 RobotAction::Enrol {
@@ -131,13 +140,31 @@ impl RobotRecord {
                     .iter()
                     .for_each(|zone_id| enrolment.zones.remove(zone_id));
             }
-            (RobotAction::Revoke | RobotAction::Block, _)
-                if self.status != RobotStatus::Retired =>
+            _ if action.is_revocation()
+                && !matches!(self.status, RobotStatus::Retired | RobotStatus::Incoming) =>
             {
                 self.status = RobotStatus::Revoked;
             }
+            (RobotAction::Receive(arrival), _) => {
+                self.status = RobotStatus::Incoming;
+                self.enrolment = Some(Enrolment {
+                    key_hash: arrival.transfer.key_hash,
+                    site_id: arrival.site_id,
+                    grant_index,
+                    grant_version: self.version,
+                    zones: arrival.zones.clone(),
+                    labels: arrival.labels.clone(),
+                });
+            }
+            (RobotAction::Activate { .. }, _) if has_revocations() => {
+                self.status = RobotStatus::Revoked
+            }
+            (RobotAction::Activate { .. }, _) => self.status = RobotStatus::Active,
+            (RobotAction::Depart(_) | RobotAction::CancelTransfer { .. }, _) => {
+                (self.status, self.enrolment) = (RobotStatus::Departed, None);
+            }
             (RobotAction::Release { .. }, _) | (RobotAction::Reinstate { .. }, None) => {
-                self.status = RobotStatus::Unenrolled;
+                (self.status, self.enrolment) = (RobotStatus::Unenrolled, None);
             }
             (RobotAction::Reinstate { .. }, Some(_)) => self.status = RobotStatus::Active,
             (RobotAction::Move { site_id, zones, .. }, Some(enrolment)) => {
@@ -159,12 +186,19 @@ impl RobotRecord {
 }
 
 impl RobotStatus {
+    /// Returns whether another cell owns the robot, or will once its move ends.
+    pub fn is_of_transfer(self) -> bool {
+        matches!(self, Self::Incoming | Self::Departed)
+    }
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Unenrolled => "unenrolled",
             Self::Active => "active",
             Self::Revoked => "revoked",
             Self::Retired => "retired",
+            Self::Incoming => "incoming",
+            Self::Departed => "departed",
         }
     }
 }
@@ -177,16 +211,25 @@ impl fmt::Display for RobotStatus {
 
 /// Text is not the name of a [`RobotStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("status is {0:?}, expected active, revoked, retired or unenrolled")]
+#[error(
+    "status is {0:?}, expected active, revoked, retired or unenrolled, or with cells incoming or departed"
+)]
 pub struct UnknownStatusError(String);
 
 impl FromStr for RobotStatus {
     type Err = UnknownStatusError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        [Self::Active, Self::Revoked, Self::Retired, Self::Unenrolled]
-            .into_iter()
-            .find(|status| status.get_name().eq_ignore_ascii_case(text))
-            .ok_or_else(|| UnknownStatusError(text.into()))
+        [
+            Self::Active,
+            Self::Revoked,
+            Self::Retired,
+            Self::Unenrolled,
+            Self::Incoming,
+            Self::Departed,
+        ]
+        .into_iter()
+        .find(|status| status.get_name().eq_ignore_ascii_case(text))
+        .ok_or_else(|| UnknownStatusError(text.into()))
     }
 }

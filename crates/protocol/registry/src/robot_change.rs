@@ -7,9 +7,11 @@ use qlease_core::{Digest, GrantIndex, RobotId, SiteId, WallTime, ZoneSet};
 
 use crate::block::PendingChanges;
 use crate::limits::{EARLIER_REVOCATION_COUNT_MAX, RECORDED_REVOCATION_COUNT_MAX};
+use crate::transfer::check_transfer_status;
 use crate::{
     DecisionDigest, Enrolment, EntryError, Outcome, Registry, RemovalGuard, Revocation,
-    Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus, Role, RulesVersion, Site,
+    Revocations, RobotAction, RobotChange, RobotFacts, RobotRecord, RobotStatus, Role,
+    RulesVersion, Site,
 };
 
 /// What the entries of one decision have in common.
@@ -59,9 +61,11 @@ impl Registry {
         {
             return Err(EntryError::TrustAdded);
         }
-        let grant_index = self.prepare_action(&record, &change.action, context.role)?;
+        facts.check_transfer(&record, &change.action)?;
+        let grant_index = self.prepare_action(&record, &facts, &change.action, context.role)?;
         facts.add_change(&record, &change.action, self.log_head.sequence + 1);
-        record.apply_action(&change.action, grant_index);
+        let has_revocations = || self.get_revocations(&change.robot_id) != Revocations::default();
+        record.apply_action(&change.action, grant_index, has_revocations);
         if self.rules_version >= RulesVersion::V2 {
             self.update_revocations(change, record.status, context.digest, pending)?;
         }
@@ -102,11 +106,14 @@ impl Registry {
     ) -> Result<(), EntryError> {
         let robot_id = &change.robot_id;
         let mut revocations = Revocations::default();
-        if status == RobotStatus::Revoked {
+        if matches!(status, RobotStatus::Revoked | RobotStatus::Incoming) {
             revocations = self.get_revocations(robot_id);
             let sequence = self.log_head.sequence + 1;
             match change.action {
-                RobotAction::Revoke | RobotAction::Block => {
+                RobotAction::Receive(ref arrival) if !arrival.revocations.is_empty() => {
+                    revocations = arrival.create_revocations(sequence)
+                }
+                _ if change.action.is_revocation() => {
                     let count_max = if self.rules_version >= RulesVersion::V5 {
                         RECORDED_REVOCATION_COUNT_MAX
                     } else {
@@ -138,6 +145,7 @@ impl Registry {
     fn prepare_action(
         &mut self,
         record: &RobotRecord,
+        facts: &RobotFacts,
         action: &RobotAction,
         role: &Role,
     ) -> Result<GrantIndex, EntryError> {
@@ -158,6 +166,14 @@ impl Registry {
                 self.check_key_unused(key_hash)?;
                 return self
                     .check_destination(*site_id, zones, role)?
+                    .allocate_index();
+            }
+            RobotAction::Receive(arrival) => {
+                let key_hash = arrival.transfer.key_hash;
+                if (facts.transfer.as_ref()).is_none_or(|earlier| earlier.key_hash != key_hash) {
+                    self.check_key_unused(&key_hash)?;
+                }
+                return (self.check_destination(arrival.site_id, &arrival.zones, role)?)
                     .allocate_index();
             }
             RobotAction::Admit { site_id, zones, .. } => {
@@ -257,6 +273,8 @@ impl Registry {
 impl RobotAction {
     /// Checks that `role` may apply the action to `record`, and that its precondition holds.
     pub fn check_entry(&self, role: &Role, record: &RobotRecord) -> Result<(), EntryError> {
+        // The cause tells even a responder to look in another cell.
+        check_transfer_status(record, self)?;
         check_permission(role, record, self)?;
         check_precondition(record, self)
     }
@@ -301,7 +319,9 @@ fn check_removal(
 ) -> Result<(), EntryError> {
     match (action, record.status) {
         (
-            RobotAction::Revoke | RobotAction::RemoveZones { .. },
+            RobotAction::Revoke
+            | RobotAction::RevokeIncoming { .. }
+            | RobotAction::RemoveZones { .. },
             RobotStatus::Unenrolled | RobotStatus::Revoked,
         )
         | (RobotAction::Retire, RobotStatus::Unenrolled)
@@ -322,7 +342,8 @@ fn check_precondition(record: &RobotRecord, action: &RobotAction) -> Result<(), 
     };
     match (action, record.status) {
         (RobotAction::Release { .. }, status)
-            if status == RobotStatus::Unenrolled || record.enrolment.is_some() =>
+            if status == RobotStatus::Unenrolled
+                || record.enrolment.is_some() && status != RobotStatus::Incoming =>
         {
             Err(EntryError::NotReleasable)
         }

@@ -8,7 +8,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::{GrantIndex, RobotId, SiteId};
 
-use crate::{Labels, Registry, Revocation, Revocations, RobotAction, RobotRecord, RobotStatus};
+use crate::{
+    Enrolment, Labels, Registry, Revocation, Revocations, RobotAction, RobotRecord, RobotStatus,
+    Transfer,
+};
 
 /// The facts of one robot ID. A sequence is 0 if there is no such change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +30,8 @@ pub struct RobotFacts {
     pub former_sites: Vec<FormerSite>,
     /// The labels at the robot's retirement, until the ID is enrolled again.
     pub former_labels: Option<Labels>,
+    /// The last move between cells, until the ID is released.
+    pub transfer: Option<Box<Transfer>>,
 }
 
 /// A site that a robot has left.
@@ -100,7 +105,34 @@ impl RobotFacts {
             _ => {}
         }
         match (action, &previous.enrolment) {
-            (RobotAction::Enrol { .. } | RobotAction::EnrolRevoked { .. }, _) => {
+            (RobotAction::Receive(arrival), _) => {
+                self.transfer = Some(Box::new(arrival.transfer.clone()))
+            }
+            (RobotAction::Depart(transfer), Some(Enrolment { key_hash, .. })) => {
+                let key_hash = *key_hash;
+                self.transfer = Some(Box::new(Transfer {
+                    key_hash,
+                    ..**transfer
+                }));
+            }
+            (RobotAction::Release { .. }, _) => self.transfer = None,
+            _ => {}
+        }
+        let relation = match previous.status {
+            RobotStatus::Active => SiteRelation::LeftTrusted,
+            _ => SiteRelation::LeftUntrusted,
+        };
+        match (action, &previous.enrolment) {
+            (RobotAction::Depart(_), Some(enrolment)) => {
+                self.former_labels = Some(enrolment.labels.clone());
+                self.add_former_site(enrolment.site_id, sequence, relation);
+            }
+            (
+                RobotAction::Enrol { .. }
+                | RobotAction::EnrolRevoked { .. }
+                | RobotAction::Activate { .. },
+                _,
+            ) => {
                 self.former_labels = None;
                 for site in &mut self.former_sites {
                     site.relation = SiteRelation::Unrelated;
@@ -116,10 +148,6 @@ impl RobotFacts {
             (RobotAction::Move { site_id, .. }, Some(enrolment))
                 if *site_id != enrolment.site_id =>
             {
-                let relation = match previous.status {
-                    RobotStatus::Active => SiteRelation::LeftTrusted,
-                    _ => SiteRelation::LeftUntrusted,
-                };
                 self.add_former_site(enrolment.site_id, sequence, relation);
             }
             (RobotAction::Retire | RobotAction::RetireInactive { .. }, Some(enrolment)) => {
@@ -145,12 +173,20 @@ impl RobotDetails {
     pub fn replay_change(&mut self, action: &RobotAction, decision: Revocation) {
         self.facts
             .add_change(&self.record, action, decision.sequence);
-        self.record.apply_action(action, GrantIndex(0));
+        let has_revocations = || !self.revocations.recorded.is_empty();
+        (self.record).apply_action(action, GrantIndex(0), has_revocations);
         match action {
-            _ if self.record.status != RobotStatus::Revoked => self.revocations.recorded.clear(),
-            RobotAction::Revoke | RobotAction::Block => {
-                self.revocations.add_revocation(decision, usize::MAX)
+            _ if !matches!(
+                self.record.status,
+                RobotStatus::Revoked | RobotStatus::Incoming
+            ) =>
+            {
+                self.revocations.recorded.clear()
             }
+            RobotAction::Receive(arrival) => {
+                self.revocations = arrival.create_revocations(decision.sequence)
+            }
+            _ if action.is_revocation() => self.revocations.add_revocation(decision, usize::MAX),
             RobotAction::LiftRevocation { digest, .. } => {
                 self.revocations
                     .recorded

@@ -138,6 +138,11 @@ impl RobotAction {
             Self::Block | Self::LiftRevocation { .. } | Self::Release { .. } => RulesVersion::V2,
             Self::EnrolRevoked { .. } => RulesVersion::V3,
             Self::RetireInactive { .. } => RulesVersion::V4,
+            Self::Receive(_)
+            | Self::Depart(_)
+            | Self::Activate { .. }
+            | Self::CancelTransfer { .. }
+            | Self::RevokeIncoming { .. } => RulesVersion::V5,
         }
     }
 }

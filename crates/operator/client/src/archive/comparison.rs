@@ -90,7 +90,7 @@ impl Client {
         let (mut removed_robot_ids, mut unknown_robot_ids) = (BTreeSet::new(), BTreeSet::new());
         for (robot_id, record) in records.await.map_err(|error| create_error(error.into()))? {
             match (record.status, record.enrolment) {
-                (RobotStatus::Retired, _) => {}
+                (RobotStatus::Retired | RobotStatus::Departed, _) => {}
                 (RobotStatus::Unenrolled, _) | (_, None) => _ = unknown_robot_ids.insert(robot_id),
                 _ => _ = removed_robot_ids.insert(robot_id),
             }
@@ -119,7 +119,7 @@ impl Removals {
             let robot_id = &change.robot_id;
             match &change.action {
                 _ if !outcome.is_applied() => {}
-                RobotAction::Revoke | RobotAction::Block => {
+                action if action.is_revocation() => {
                     self.robots.entry(robot_id.clone()).or_insert(true);
                 }
                 RobotAction::Reinstate { .. } if self.robots.get(robot_id) == Some(&true) => {

@@ -9,7 +9,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::{Digest, WallTime};
 use qlease_registry::{
     Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
-    RobotAction, split_reason,
+    split_reason,
 };
 
 use crate::read::read_result;
@@ -57,7 +57,7 @@ impl Client {
     }
 
     /// Finds the entry with `digest` in this cell's log, or else in that of another cell that answers.
-    async fn find_fleet_entry(
+    pub(crate) async fn find_fleet_entry(
         &self,
         digest: DecisionDigest,
     ) -> Result<Option<LogEntry>, ClientError> {
@@ -109,5 +109,5 @@ impl Client {
 /// An import also revokes robots, but for unrelated causes that must not be lifted together.
 fn is_revocation(entry: &LogEntry) -> bool {
     let mut changes = entry.signed.decision.command.get_robot_changes().iter();
-    changes.all(|change| matches!(change.action, RobotAction::Revoke | RobotAction::Block))
+    changes.all(|change| change.action.is_revocation())
 }

@@ -46,6 +46,8 @@ pub struct SignedChange {
     pub(super) keeps_failure: bool,
     /// Whether the IDs that this cell lacks may be robots of one that has not answered.
     pub(crate) awaits_other_cell: bool,
+    /// The robots that had moved, and that other decisions revoke in their new cell.
+    pub(super) handed_over_ids: HashSet<RobotId>,
     /// The applied entries that are no longer in force.
     pub(super) undone_ids: Vec<UnappliedId>,
 }
@@ -151,6 +153,28 @@ impl SignedChange {
         self.states.resize(self.decisions.len(), state);
     }
 
+    /// Lists the robots whose revocation this cell has rejected because of a move between cells.
+    pub(crate) fn list_moved_ids(&self) -> Vec<&RobotId> {
+        let entries = self.list_entries().filter(|(entry, result)| {
+            entry.action.is_revocation()
+                && is_moved(result)
+                && !self.handed_over_ids.contains(&entry.robot_id)
+        });
+        entries.map(|(entry, _)| &entry.robot_id).collect()
+    }
+
+    /// Leaves the robots of [`Self::list_moved_ids`] out of `report` and of all later ones.
+    pub(crate) fn hand_over_moved_robots(&mut self, report: &mut ChangeReport) {
+        let ids = Vec::from_iter(self.list_moved_ids().into_iter().cloned());
+        let is_handed_over =
+            |entry: &mut crate::EntryReport| is_moved(&entry.result) && ids.contains(&entry.id);
+        report.rejected_count -= report.entries.extract_if(.., is_handed_over).count();
+        if report.state == ChangeState::Rejected {
+            report.update_state(false);
+        }
+        self.handed_over_ids.extend(ids);
+    }
+
     /// Returns whether other cells have all its robots, so that it only covers a duplicate.
     pub(super) fn has_only_other_cell_ids(&self) -> bool {
         let ids = &self.plan.other_cell_ids;
@@ -233,7 +257,7 @@ impl SignedChange {
                         && entry.action == RobotAction::Revoke
                 }
                 Some(RobotAction::Retire | RobotAction::RetireInactive { .. }) => true,
-                Some(RobotAction::Revoke | RobotAction::Block) if !has_same_reason => false,
+                Some(action) if action.is_revocation() && !has_same_reason => false,
                 action => action == Some(&&entry.action),
             })
         }
@@ -296,8 +320,9 @@ impl SignedChange {
                 && (result == not_enrolled || matches!(result, EntryResult::Applied { .. }));
             let is_named_by_plan = ineligible_ids.contains(entry.robot_id.as_str())
                 && matches!(result, EntryResult::Rejected { .. });
-            let is_of_other_cell =
-                result == not_enrolled && plan.other_cell_ids.contains(&entry.robot_id);
+            let is_of_other_cell = result == not_enrolled
+                && plan.other_cell_ids.contains(&entry.robot_id)
+                || self.handed_over_ids.contains(&entry.robot_id) && is_moved(&result);
             if !is_replaced && !is_corrected_later && !is_named_by_plan && !is_of_other_cell {
                 let is_open = self.awaits_other_cell && result == not_enrolled;
                 let result = if is_open {
@@ -355,6 +380,14 @@ impl SignedChange {
             storage_error: self.storage_error.clone().filter(|_| state.is_saved),
         }
     }
+}
+
+fn is_moved(result: &EntryResult) -> bool {
+    let has_error = |error| *result == EntryResult::from(&Outcome::Rejected(error));
+    matches!(result, EntryResult::Rejected { .. })
+        && [EntryError::Departed, EntryError::Incoming]
+            .into_iter()
+            .any(has_error)
 }
 
 impl DecisionAttempts {

@@ -1,15 +1,25 @@
 //! Signs and submits a change in all its cells at once, and joins their reports.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::{mem, thread};
 
 use futures::future::join_all;
 use qlease_config::ConfigError;
-use qlease_registry::{DecisionDigest, SignedDecision};
+use qlease_core::WallTime;
+use qlease_registry::{DecisionDigest, RobotAction, SignedDecision, split_reason};
 
 use super::plan::remove_repeats;
 use super::{Fleet, FleetPlan, MissingCell, add_cell_prefix};
+use crate::pending::remove_record;
 use crate::submit::allocate_creation_time;
-use crate::{ChangeReport, ChangeState, Client, Progress, SignedChange};
+use crate::{
+    ChangeReport, ChangeState, Client, EntryReport, EntryResult, PlanOptions, Progress,
+    RobotOperation, Selector, SignedChange,
+};
+
+/// Most moves through which one attempt follows a robot. Each takes over 3 s.
+const FOLLOW_COUNT_MAX: usize = 3;
 
 /// The signed decisions of one change. Each cell's are saved in a file of their own.
 #[derive(Clone, Debug, Default)]
@@ -18,16 +28,30 @@ pub struct FleetChange {
     /// The cells for which no decision could be signed.
     omitted_cells: Vec<MissingCell>,
     keeps_failure: bool,
+    /// All cells, if there are several. A revocation follows a moved robot to any of them.
+    fleet: Option<Fleet>,
+    /// Whether it may do so. That could undo a reinstatement in the other cell, so only the first
+    /// attempt and a confirmed one do.
+    follows_moves: bool,
 }
 
 impl Fleet {
     /// Does [`Client::sign_change`] for each cell of `plan`. All decisions share their time and
     /// reason, by which `--revoked-by` finds them in every cell.
-    pub fn sign_change(&self, mut plan: FleetPlan, reason: &str) -> FleetChange {
-        let created_at = allocate_creation_time();
+    pub fn sign_change(&self, plan: FleetPlan, reason: &str) -> FleetChange {
+        self.sign_change_at(plan, reason, allocate_creation_time())
+    }
+
+    fn sign_change_at(
+        &self,
+        mut plan: FleetPlan,
+        reason: &str,
+        created_at: WallTime,
+    ) -> FleetChange {
         let sign_part = |(cell, plan): (Client, _)| {
             let cell = cell.with_person(self.cells[0].person.clone());
             let change = cell.sign_change_at(plan, reason, created_at);
+            mark_transfers(&cell, &change);
             (cell, change)
         };
         // Each file is synced before anything is sent.
@@ -43,6 +67,8 @@ impl Fleet {
             parts,
             omitted_cells: plan.missing_cells,
             keeps_failure: false,
+            fleet: (!self.has_one_cell()).then(|| self.select_all_cells()),
+            follows_moves: true,
         }
     }
 
@@ -52,6 +78,7 @@ impl Fleet {
             let cell = self.find_cluster(change.decisions[0].decision.cluster_id);
             FleetChange {
                 parts: vec![(cell.unwrap_or(&self.cells[0]).clone(), change)],
+                fleet: (!self.has_one_cell()).then(|| self.select_all_cells()),
                 ..FleetChange::default()
             }
         };
@@ -77,6 +104,7 @@ impl FleetChange {
 
     /// See [`SignedChange::confirm_resend`].
     pub fn confirm_resend(&mut self) {
+        self.follows_moves = true;
         (self.parts.iter_mut()).for_each(|(_, change)| change.confirm_resend());
     }
 
@@ -96,21 +124,33 @@ impl FleetChange {
         on_progress: impl Fn(&Client, &SignedDecision, Progress) + Sync,
     ) -> ChangeReport {
         // While one cell is pending, the failures of the others must reach the report of a resend.
-        let has_several_parts = self.parts.len() > 1;
-        let (keeps_failure, on_progress) = (self.keeps_failure || has_several_parts, &on_progress);
-        let mut submissions = Vec::new();
-        for (cell, change) in &mut self.parts {
-            if keeps_failure {
-                change.keep_failure();
+        let defers_deletion = self.fleet.is_some();
+        let keeps_failure = self.keeps_failure || defers_deletion;
+        let mut reports = submit_parts(&mut self.parts, keeps_failure, &on_progress).await;
+        for _ in 0..FOLLOW_COUNT_MAX * usize::from(mem::take(&mut self.follows_moves)) {
+            let Some(mut follower) = self.follow_moved_robots().await else {
+                break;
+            };
+            for ((_, change), report) in self.parts.iter_mut().zip(&mut reports) {
+                change.hand_over_moved_robots(report);
             }
-            let cell = &*cell;
-            submissions.push(
-                cell.submit_change(change, move |signed, step| on_progress(cell, signed, step)),
-            );
+            reports.extend(submit_parts(&mut follower.parts, true, &on_progress).await);
+            self.parts.append(&mut follower.parts);
+            self.omitted_cells.append(&mut follower.omitted_cells);
         }
-        let reports = join_all(submissions).await;
+        for ((_, change), report) in self.parts.iter().zip(&mut reports) {
+            if let Some(id) = change.list_moved_ids().first()
+                && defers_deletion
+                && report.state.is_final()
+            {
+                report.state = ChangeState::NeedsConfirmation;
+                report.decisions[0].error = Some(format!(
+                    "{id} has moved between cells, and may have been reinstated there"
+                ));
+            }
+        }
         let mut report = self.join_reports(reports);
-        if has_several_parts && !self.keeps_failure && report.state.is_final() {
+        if defers_deletion && !self.keeps_failure && report.state.is_final() {
             match self.discard_change() {
                 Ok(()) => {
                     (report.decisions.iter_mut()).for_each(|decision| decision.pending_file = None)
@@ -119,6 +159,21 @@ impl FleetChange {
             }
         }
         report
+    }
+
+    /// Signs the revocation of the robots that a cell has rejected because of a move, wherever they are.
+    async fn follow_moved_robots(&self) -> Option<Self> {
+        let ids = (self.parts.iter()).flat_map(|(_, change)| change.list_moved_ids());
+        let selector = Selector {
+            ids: ids.map(ToString::to_string).collect(),
+            has_literal_ids: true,
+            ..Selector::default()
+        };
+        let fleet = self.fleet.as_ref().filter(|_| !selector.ids.is_empty())?;
+        let plan = fleet.plan_change(&selector, &RobotOperation::Revoke, PlanOptions::default());
+        let (plan, (_, first)) = (plan.await.ok()?, self.iter_decisions().next()?);
+        let (_, reason) = split_reason(&first.decision.reason);
+        Some(fleet.sign_change_at(plan, reason, first.decision.created_at))
     }
 
     fn join_reports(&self, reports: Vec<ChangeReport>) -> ChangeReport {
@@ -133,9 +188,13 @@ impl FleetChange {
             let name = cell
                 .get_cell_name()
                 .filter(|_| report.state != ChangeState::OtherCluster);
-            if let (Some(name), true) =
-                (name, report.state.is_pending() && !change.awaits_other_cell)
-            {
+            // A change can also be pending because of another cell.
+            let is_open = (report.decisions.iter())
+                .any(|decision| decision.sequence.is_none() || decision.pending_file.is_some());
+            if let (Some(name), true) = (
+                name,
+                report.state.is_pending() && is_open && !change.awaits_other_cell,
+            ) {
                 let error = (report.decisions.iter()).find_map(|decision| decision.error.clone());
                 joined.missing_cells.push(MissingCell {
                     cell: name.clone(),
@@ -167,6 +226,73 @@ impl FleetChange {
         }
         joined
     }
+}
+
+/// Submits each of `parts`, and then takes the remaining steps of its moves between cells.
+async fn submit_parts(
+    parts: &mut [(Client, SignedChange)],
+    keeps_failure: bool,
+    on_progress: &(impl Fn(&Client, &SignedDecision, Progress) + Sync),
+) -> Vec<ChangeReport> {
+    let mut submissions = Vec::new();
+    for (cell, change) in parts {
+        if keeps_failure {
+            change.keep_failure();
+        }
+        let cell = &*cell;
+        submissions.push(async move {
+            let mut report =
+                (cell.submit_change(change, |signed, step| on_progress(cell, signed, step))).await;
+            // A resend may have deleted the first marker before it could see these moves.
+            if let Some(marker) = mark_transfers(cell, change) {
+                finish_transfers(cell, change, &mut report).await;
+                marker
+                    .filter(|_| !report.state.is_pending())
+                    .inspect(|path| remove_record(path));
+            }
+            report
+        });
+    }
+    join_all(submissions).await
+}
+
+/// If `change` starts moves between cells, writes and returns the file by which a resend finds them.
+fn mark_transfers(cell: &Client, change: &SignedChange) -> Option<Option<PathBuf>> {
+    let first = change.decisions.first()?;
+    let entry = first.decision.command.get_robot_changes().first()?;
+    matches!(entry.action, RobotAction::Receive(_)).then(|| {
+        let result = cell.write_transfer_marker(first);
+        let result = result.inspect_err(|error| tracing::warn!(%error, "only `qlease decision resend --moves` can finish an interrupted move"));
+        result.ok().flatten()
+    })
+}
+
+async fn finish_transfers(cell: &Client, change: &SignedChange, report: &mut ChangeReport) {
+    let is_applied = |entry: &&EntryReport| matches!(entry.result, EntryResult::Applied { .. });
+    let received_ids = BTreeSet::from_iter(
+        report
+            .entries
+            .iter()
+            .filter(is_applied)
+            .map(|entry| &entry.id),
+    );
+    let entries =
+        (change.decisions.iter()).flat_map(|signed| signed.decision.command.get_robot_changes());
+    let transfers = BTreeMap::from_iter(entries.filter_map(|entry| match &entry.action {
+        RobotAction::Receive(arrival) if received_ids.contains(&entry.robot_id) => {
+            Some((entry.robot_id.clone(), arrival.transfer.id))
+        }
+        _ => None,
+    }));
+    let (_, reason) = split_reason(&change.decisions[0].decision.reason);
+    let results = cell.finish_transfers(&transfers, reason).await;
+    let results = results.unwrap_or_else(|error| {
+        report.decisions[0].error = Some(format!(
+            "the move is not finished; run `qlease decision resend`: {error}"
+        ));
+        BTreeMap::new()
+    });
+    report.set_transfer_results(&results);
 }
 
 impl ChangeReport {

@@ -36,9 +36,14 @@ impl Duplicate {
         robots: impl IntoIterator<Item = &'a RobotView>,
         retired_keys: impl IntoIterator<Item = (&'a CellName, &'a Digest)>,
     ) -> Vec<Self> {
+        let mut moves = BTreeSet::new();
         let mut by_id = HashMap::<_, Vec<_>>::new();
         let mut by_key = HashMap::<_, (Vec<_>, Vec<_>)>::new();
         for robot in robots {
+            if robot.status.is_of_transfer() {
+                moves.insert((robot.cell.as_ref(), &robot.id));
+                continue;
+            }
             if robot.status != RobotStatus::Unenrolled {
                 by_id.entry(&robot.id).or_default().push(robot);
             }
@@ -47,7 +52,12 @@ impl Duplicate {
             }
         }
         for (cell, key_hash) in retired_keys {
-            (by_key.entry(key_hash)).and_modify(|(_, cells)| cells.push(cell.clone()));
+            (by_key.entry(key_hash)).and_modify(|(robots, cells)| {
+                // A cell keeps the key of a robot that has left it.
+                if !(robots.iter()).all(|robot| moves.contains(&(Some(cell), &robot.id))) {
+                    cells.push(cell.clone());
+                }
+            });
         }
         let create_duplicate =
             |kind, value: &dyn ToString, robots: Vec<&RobotView>, cells: Vec<_>| {
@@ -202,7 +212,10 @@ impl Client {
             let (is_id_taken, is_key_used) = match claim.change.action {
                 RobotAction::RotateKey { .. } => (false, is_key_used),
                 RobotAction::Block => (status == RobotStatus::Active, false),
-                _ => (status != RobotStatus::Unenrolled, is_key_used),
+                _ => (
+                    !matches!(status, RobotStatus::Unenrolled | RobotStatus::Departed),
+                    is_key_used,
+                ),
             };
             if is_id_taken {
                 conflicts.push((

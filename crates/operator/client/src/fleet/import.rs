@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use qlease_core::Digest;
 use qlease_registry::RobotStatus;
 
+use super::reads::merge_robots;
 use super::{CellFailure, Fleet, FleetPlan};
 use crate::inventory::{ExistingRobots, ImportPlan, Inventory, RowError, plan_import};
 use crate::{Client, ClientError, RobotView};
@@ -33,7 +34,7 @@ impl Fleet {
             keys.append(&mut inventory.1);
         }
         if self.cells.len() > 1 {
-            robots.sort_by(|left, right| left.id.cmp(&right.id));
+            merge_robots(&mut robots);
             for key_hash in robots.iter().filter_map(|robot| robot.key_hash) {
                 keys.remove(&key_hash);
             }
@@ -59,7 +60,12 @@ impl Fleet {
         for (row_index, row) in rows.into_iter().enumerate() {
             let is_known = |index: &usize| {
                 let record = cells[*index].1.1[row_index].as_ref();
-                record.is_some_and(|record| record.status != RobotStatus::Unenrolled)
+                record.is_some_and(|record| {
+                    !matches!(
+                        record.status,
+                        RobotStatus::Unenrolled | RobotStatus::Departed
+                    )
+                })
             };
             let mut indexes = Vec::from_iter(0..cells.len());
             if let (Some(enrolment), true) = (&row.enrolment, cells.len() > 1) {

@@ -206,16 +206,13 @@ impl Fleet {
         operation: &RobotOperation,
         options: PlanOptions,
     ) -> Result<FleetPlan, ClientError> {
-        let plan = self.plan_in_answering_cells(selector, operation, options, Urgency::Normal);
-        let mut plan = match (plan.await, operation) {
-            (
-                Err(ClientError::Input(InputError::UnknownSite(name))),
-                RobotOperation::Move { site, .. },
-            ) if name == *site => {
-                return Err(self.describe_move_target(name).await.into());
-            }
-            (result, _) => result?,
-        };
+        if let RobotOperation::Move { site, zones } = operation
+            && let Some(target) = self.find_transfer_target(site).await?
+        {
+            return self.plan_transfer(selector, target, site, zones).await;
+        }
+        let mut plan =
+            (self.plan_in_answering_cells(selector, operation, options, Urgency::Normal)).await?;
         if let RobotOperation::RotateKey { .. } = operation {
             self.exclude_duplicates(&mut plan).await?;
         }
@@ -233,17 +230,7 @@ impl Fleet {
         reader.list_ids_without_quorum(selector, plan).await
     }
 
-    async fn describe_move_target(&self, site: String) -> InputError {
-        let all_cells = Self::from_cells(self.iter_all_cells().cloned().collect());
-        match all_cells.select_site(&site).await {
-            Ok(fleet) if all_cells.cells.len() > 1 => {
-                InputError::SiteInOtherCell(site, fleet.cells[0].get_name_or_default())
-            }
-            _ => InputError::UnknownSite(site),
-        }
-    }
-
-    async fn plan_in_answering_cells(
+    pub(super) async fn plan_in_answering_cells(
         &self,
         selector: &Selector,
         operation: &RobotOperation,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use qlease_config::CellName;
-use qlease_core::RobotId;
+use qlease_core::{ClusterId, RobotId};
 use qlease_registry::{RobotFilter, RobotRecord, RobotStatus};
 
 use super::{CellFailure, Fleet, STRAGGLER_TIMEOUT, collect_results};
@@ -28,6 +28,8 @@ struct ReaderState {
     cells: Vec<Client>,
     /// The failures of selected cells.
     failures: Vec<CellFailure>,
+    /// The end of each cell's log before a selection without IDs.
+    sequences: HashMap<Option<CellName>, u64>,
     /// The cells that have a record for each ID that was read. Unused for a fleet of one cell.
     records: HashMap<RobotId, Vec<(Option<CellName>, RobotRecord)>>,
 }
@@ -48,7 +50,7 @@ pub(crate) enum Urgency {
 pub(crate) enum RecordScope {
     /// Those with an enrolment, or the others if there is none.
     Robots,
-    /// The same, but an ID that is blocked somewhere counts as unknown, to be blocked everywhere.
+    /// The same and incoming ones. An ID that is blocked somewhere counts as unknown, to be blocked everywhere.
     RobotsOrAllCells,
     /// All.
     All,
@@ -74,13 +76,18 @@ impl FleetReader {
         let words = &Vec::from_iter(words);
         let read_words = |cell| async move {
             match words.is_empty() {
-                true => Client::get_log_head(cell).await.map(|_| Vec::new()),
+                true => Client::get_log_head(cell).await.map(|head| {
+                    (self.lock_state().sequences).insert(cell.cell_name.clone(), head.sequence);
+                    Vec::new()
+                }),
                 false => cell.get_robots(words).await,
             }
         };
         let get_timeout = |_: &_, records: &Vec<Option<RobotRecord>>| {
             for (word, record) in words.iter().zip(records) {
-                if (record.as_ref()).is_some_and(|record| record.enrolment.is_some()) {
+                if (record.as_ref()).is_some_and(|record| {
+                    record.enrolment.is_some() && record.status != RobotStatus::Incoming
+                }) {
                     missing_words.remove(word);
                 }
             }
@@ -101,6 +108,60 @@ impl FleetReader {
         state.cells = Vec::from_iter(results.values.iter().map(|(cell, _)| cell.clone()));
         state.failures.extend(results.failures);
         state.add_records(words, results.values);
+    }
+
+    /// Lists the robots that have left a cell since the last call or the probe. Cells are read at different
+    /// times, so the reads in between may have missed them in both.
+    pub(crate) async fn list_concurrent_moves(&self) -> BTreeSet<RobotId> {
+        let (earlier_records, sequences) = {
+            let state = &mut *self.lock_state();
+            let has_transfer = |_: &_, records: &mut Vec<(_, RobotRecord)>| {
+                (records.iter()).any(|(_, record)| record.status.is_of_transfer())
+            };
+            (
+                Vec::from_iter(state.records.extract_if(has_transfer)),
+                state.sequences.clone(),
+            )
+        };
+        self.read_robots(earlier_records.iter().map(|(id, _)| id.clone()).collect())
+            .await;
+        let (mut cells, filter) = (
+            self.list_selected_cells(),
+            &RobotFilter {
+                status: Some(RobotStatus::Departed),
+                ..RobotFilter::default()
+            },
+        );
+        cells.retain(|cell| sequences.len() > 1 && sequences.contains_key(&cell.cell_name));
+        let sequences = &sequences;
+        let list_departures = |cell| async move {
+            let (head, sequence) = (
+                Client::get_log_head(cell).await?,
+                sequences[&cell.cell_name],
+            );
+            let mut robots = Vec::new();
+            if head.sequence > sequence && cell.has_latest_rules().await? {
+                robots = cell.list_robots(filter).await?;
+                robots.retain(|(_, record)| record.last_sequence > sequence);
+            }
+            Ok((head.sequence, robots))
+        };
+        let departures = self.read_cells(&cells, list_departures).await;
+        let (mut state, mut ids) = (self.lock_state(), BTreeSet::new());
+        for (cell, (sequence, robots)) in departures {
+            state.sequences.insert(cell.cell_name, sequence);
+            ids.extend(robots.into_iter().map(|(id, _)| id));
+        }
+        let changed = earlier_records
+            .into_iter()
+            .filter(|(id, records)| state.records[id] != *records);
+        ids.extend(changed.map(|(id, _)| id));
+        ids
+    }
+
+    /// Returns whether the cell with `cluster_id` is selected.
+    pub(crate) fn has_cluster(&self, cluster_id: ClusterId) -> bool {
+        (self.fleet.cells.iter()).any(|cell| cell.get_cluster_id() == cluster_id)
     }
 
     /// Returns whether every selected cell has answered every read.
@@ -222,9 +283,15 @@ impl FleetReader {
                 let mut records = state.records[id].iter();
                 let own = records.find(|(name, _)| *name == cell.cell_name);
                 let own = own.map(|(_, record)| record.clone());
+                let own_status = own.as_ref().map(|record| record.status).unwrap_or_default();
                 let own_rank = own.as_ref().map_or(0, rank_record);
                 let is_included = match (rank_record(best), scope) {
                     (0, _) | (1, RecordScope::RobotsOrAllCells) => is_selected,
+                    _ if scope != RecordScope::All && own_status.is_of_transfer() => {
+                        own_status == best.status
+                            || own_status == RobotStatus::Incoming
+                                && scope == RecordScope::RobotsOrAllCells
+                    }
                     _ if best.enrolment.is_none() || scope == RecordScope::All => own_rank > 0,
                     _ => (own.as_ref()).is_some_and(|record| record.enrolment.is_some()),
                 };
@@ -302,8 +369,10 @@ pub(super) fn rank_record(record: &RobotRecord) -> u8 {
     match record.status {
         RobotStatus::Unenrolled => 0,
         RobotStatus::Revoked if record.enrolment.is_none() => 1,
-        RobotStatus::Retired => 2,
-        RobotStatus::Revoked => 3,
-        RobotStatus::Active => 4,
+        RobotStatus::Departed => 2,
+        RobotStatus::Incoming => 3,
+        RobotStatus::Retired => 4,
+        RobotStatus::Revoked => 5,
+        RobotStatus::Active => 6,
     }
 }

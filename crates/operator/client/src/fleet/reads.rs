@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use qlease_config::CellName;
 use qlease_core::RobotId;
-use qlease_registry::{DecisionDigest, RobotRecord};
+use qlease_registry::{DecisionDigest, RobotRecord, RobotStatus};
 
 use super::reader::{FleetReader, Urgency, rank_record};
 use super::{CellFailure, CellResults, Duplicate, Fleet, collect_results};
@@ -183,7 +183,7 @@ impl Fleet {
                 robot.cell = None;
             }
             robots.retain(|robot| robot.version > 0 || failures.is_empty());
-            robots.sort_by(|left, right| left.id.cmp(&right.id));
+            merge_robots(&mut robots);
             robots.dedup();
         }
         Ok((robots, failures))
@@ -196,4 +196,16 @@ impl Fleet {
             None => Ok(self.clone()),
         }
     }
+}
+
+/// Sorts the `robots` of several cells by ID, and omits the records of a move if a cell owns the ID.
+pub(super) fn merge_robots(robots: &mut Vec<RobotView>) {
+    let rank_robot = |robot: &RobotView| {
+        (
+            robot.status.is_of_transfer(),
+            robot.status == RobotStatus::Departed,
+        )
+    };
+    robots.sort_by(|left, right| (&left.id, rank_robot(left)).cmp(&(&right.id, rank_robot(right))));
+    robots.dedup_by(|later, first| later.id == first.id && later.status.is_of_transfer());
 }

@@ -61,6 +61,8 @@ enum Conflict {
     UnenrolledRow,
     #[error("robot is active, and an import retires no active robot; use `qlease robot retire`")]
     RetiredRow,
+    #[error("robot is {0} in the cell of this site; only `qlease robot move` crosses cells")]
+    Transfer(RobotStatus),
 }
 
 /// Plans the import of `inventory`. `records` holds the current record of each row's robot.
@@ -128,6 +130,17 @@ impl ImportPlan {
         sites: &SiteDirectory,
         existing_robots: ExistingRobots,
     ) -> Result<(), Conflict> {
+        if row.status.is_of_transfer() || record.status.is_of_transfer() {
+            if !row.status.is_of_transfer() {
+                return Err(Conflict::Transfer(record.status));
+            }
+            self.skip_row(
+                row,
+                record,
+                ", because the row belongs to a move between cells",
+            );
+            return Ok(());
+        }
         let (changes, counter) = if let Some(enrolment) = record.get_active_enrolment() {
             if row.status == RobotStatus::Unenrolled {
                 return Err(Conflict::UnenrolledRow);

@@ -8,6 +8,7 @@ use qlease_registry::{
     Revocation, Revocations, RobotAction, RobotChange, RobotRecord, split_reason,
 };
 
+use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::{
     ChangePlan, Client, ClientError, InputError, RevocationSummary, Selector, StillRevokedRobot,
     UnappliedCause, format_time,
@@ -107,7 +108,21 @@ impl Client {
             .take(DESCRIBED_REVOCATION_COUNT_MAX);
         let reads = stream::iter(newest).map(
             |(Revocation { sequence, digest }, robot_count)| async move {
-                let Some(entry) = self.find_log_entry(sequence).await? else {
+                let mut entry = self.find_log_entry(sequence).await?;
+                let mut reason = format!("decision {sequence} precedes this cluster's log");
+                // The robot has brought the revocation from another cell.
+                if entry
+                    .as_ref()
+                    .is_some_and(|entry| entry.record.digest != digest)
+                {
+                    let read = tokio::time::timeout(
+                        REVOCATION_READ_TIMEOUT,
+                        self.find_fleet_entry(digest),
+                    );
+                    entry = read.await.ok().and_then(Result::ok).flatten();
+                    reason = format!("decision {digest} of another cell");
+                }
+                let Some(entry) = entry else {
                     return Ok(RevocationSummary {
                         digest,
                         sequence,
@@ -115,7 +130,7 @@ impl Client {
                         signed_at: qlease_core::WallTime::ZERO,
                         author: "an unknown operator".into(),
                         person: None,
-                        reason: format!("decision {sequence} precedes this cluster's log"),
+                        reason,
                         robot_count,
                     });
                 };

@@ -44,7 +44,10 @@ impl Lookup {
 
     pub(crate) fn is_known(self, record: &RobotRecord) -> bool {
         match record.status {
-            RobotStatus::Active | RobotStatus::Retired => true,
+            RobotStatus::Active
+            | RobotStatus::Retired
+            | RobotStatus::Incoming
+            | RobotStatus::Departed => true,
             RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,
             RobotStatus::Unenrolled => false,
         }

@@ -1,6 +1,7 @@
 //! Changes and reads over several cells, of which some do not answer.
 
 mod histories;
+mod moves;
 
 use std::time::Duration;
 
@@ -329,9 +330,6 @@ async fn checks_of_a_selection_cover_all_cells() {
     cells.clusters[1].revoke_robot("b-1").await;
     let error = plan_error("a-1 b-1", RobotOperation::Reinstate).await;
     assert!(matches!(error, InputError::MixedRevocations(list) if list.len() == 2));
-    let (site, zones) = ("site-b".into(), vec!["dock".into()]);
-    let error = plan_error("a-2", RobotOperation::Move { site, zones }).await;
-    assert!(matches!(error, InputError::SiteInOtherCell(..)), "{error}");
 
     cells.clusters[2].enrol_robot("a-1").await;
     let error = plan_error("a-1", RobotOperation::Reinstate).await;

@@ -390,3 +390,27 @@ fn rules_before_version_5_accept_no_delegated_key() {
         Ok(())
     );
 }
+
+#[test]
+fn only_the_removal_of_an_operator_applies_at_any_version() {
+    let mut fixture = Fixture::new();
+    for (change, is_applied) in [
+        (SetApprovalThreshold(1), false),
+        (AddOperator(create_operator(9, Role::Viewer)), false),
+        (RemoveOperator(get_fingerprint(NORTH_OPERATOR)), true),
+    ] {
+        let expected_version = Configuration::ANY_VERSION;
+        let mut signed = fixture.sign_command(
+            ADMINISTRATOR,
+            Command::Configure {
+                expected_version,
+                change,
+            },
+        );
+        // A lower threshold would let it apply later.
+        let rejection = fixture.registry.authorize_decision(&signed).unwrap_err();
+        assert!(!rejection.is_final(&signed));
+        signed.add_approval(&qlease_fixtures::create_key(SECOND_ADMINISTRATOR));
+        assert_eq!(fixture.apply_decision(&signed)[0].is_ok(), is_applied);
+    }
+}

@@ -17,3 +17,4 @@ mod responder;
 mod rules;
 mod site_settings;
 mod sites;
+mod transfers;

@@ -27,6 +27,9 @@ pub enum DecisionCommand {
         /// Only these decisions [default: all]
         #[arg(value_name = "DIGEST")]
         digests: Vec<DecisionDigest>,
+        /// Also finish the interrupted moves between cells that other keys have started
+        #[arg(long = "moves", conflicts_with = "digests")]
+        covers_all_moves: bool,
         #[command(flatten)]
         confirmation: Confirmation,
     },
@@ -83,8 +86,9 @@ pub async fn run_command(command: DecisionCommand, session: &FleetSession) -> an
         DecisionCommand::Pending => list_pending_decisions(session),
         DecisionCommand::Resend {
             digests,
+            covers_all_moves,
             confirmation,
-        } => resend_pending_decisions(&digests, &confirmation, session).await,
+        } => resend_pending_decisions(&digests, covers_all_moves, &confirmation, session).await,
         DecisionCommand::Discard { digests } => discard_pending_decisions(&digests, session),
         DecisionCommand::Approve { file, confirmation } => {
             approve_proposal(&file, &confirmation, session).await

@@ -23,7 +23,13 @@ pub async fn remove_operator(
 ) -> anyhow::Result<()> {
     let request = &format!("remove operator {name}");
     let (keys, results) = session.fleet.find_operator_keys(name).await;
-    if keys.is_empty() {
+    let has_key = |(_, configuration): &(_, Configuration)| {
+        (keys.iter()).any(|key| {
+            configuration.operators.contains_key(key)
+                || configuration.removed_operator_keys.contains(key)
+        })
+    };
+    if keys.is_empty() || results.failures.is_empty() && !results.values.iter().any(has_key) {
         if let Err(error) = ClientError::check_failures(results.failures) {
             print_note(
                 "note: with the key's fingerprint in place of the name, the removal can be saved",

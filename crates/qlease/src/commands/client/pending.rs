@@ -6,8 +6,8 @@ use std::fmt::Display;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use qlease_client::{
-    ChangeReport, ChangeState, Client, FleetChange, InCell, OperatorRemoval, add_cell_prefix,
-    format_time,
+    ChangeReport, ChangeState, Client, ClientError, FleetChange, InCell, OperatorRemoval,
+    add_cell_prefix, format_time,
 };
 use qlease_core::ClusterId;
 use qlease_registry::{DecisionDigest, SignedDecision};
@@ -97,6 +97,7 @@ pub fn list_pending_decisions(session: &FleetSession) -> anyhow::Result<()> {
 
 pub async fn resend_pending_decisions(
     digests: &[DecisionDigest],
+    covers_all_moves: bool,
     confirmation: &Confirmation,
     session: &FleetSession,
 ) -> anyhow::Result<()> {
@@ -129,9 +130,24 @@ pub async fn resend_pending_decisions(
             *report = session.send_change(change).await;
         }
     }
+    let mut errors = Vec::new();
+    let mut has_pending_move = false;
+    // Moves are last, so that they take along the revocations that were saved.
+    if digests.is_empty() {
+        let moves = session.fleet.resume_transfers(covers_all_moves).await;
+        reports.extend(moves.values.into_iter().filter_map(|(_, report)| report));
+        for failure in moves.failures {
+            let message = format!("a move may be unfinished: {failure}");
+            let is_refused = matches!(failure.error.get_cause(), ClientError::Rejected(_));
+            has_pending_move |= !is_refused;
+            errors.push(match is_refused {
+                true => CommandError::Rejected(message).into(),
+                false => CommandError::OutcomeUnknown(message).into(),
+            });
+        }
+    }
     let mut values = Vec::from_iter(reports.iter().map(|report| json!(report)));
     let mut lines = Vec::from_iter(reports.iter().map(format_report));
-    let mut errors = Vec::new();
     for (cell, section) in sections {
         match section {
             Ok(section) => {
@@ -145,7 +161,7 @@ pub async fn resend_pending_decisions(
         }
     }
     session.output.print_outcome(&values, || match lines[..] {
-        [] if load_result.is_ok() && removals.is_empty() => "No decision is pending.".into(),
+        [] if load_result.is_ok() && errors.is_empty() => "No decision is pending.".into(),
         [] => "No decision was sent.".into(),
         _ => lines.join("\n"),
     });
@@ -156,7 +172,8 @@ pub async fn resend_pending_decisions(
             .iter()
             .filter_map(|report| check_report(report).err()),
     );
-    let is_last_run = !has_pending_removal && !report_errors.iter().any(is_unknown);
+    let is_last_run =
+        !has_pending_removal && !has_pending_move && !report_errors.iter().any(is_unknown);
     errors.extend(
         report_errors
             .into_iter()

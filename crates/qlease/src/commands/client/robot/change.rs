@@ -2,7 +2,7 @@
 
 use qlease_client::{ChangePlan, FleetPlan, MissingCell, PlanOptions, RobotOperation};
 use qlease_core::{Digest, RobotId};
-use qlease_registry::Labels;
+use qlease_registry::{Labels, RobotAction};
 
 use super::choice::plan_with_choice;
 use super::inspect::format_robots;
@@ -172,6 +172,11 @@ pub async fn change_robots(command: ChangeCommand, session: &FleetSession) -> an
                 );
             }
         }
+    }
+    if (plan.iter_changes()).any(|change| matches!(change.action, RobotAction::Receive(_))) {
+        print_note(
+            "warning: a robot that changes its cell is slow until it runs `qlease-agent join` with a token of the new site",
+        );
     }
     if !plan.unverified_ids.is_empty() {
         print_note(

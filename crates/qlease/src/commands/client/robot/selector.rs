@@ -36,7 +36,7 @@ pub struct SelectorArguments {
     /// Only robots with this label; repeat to require several
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     pub labels: Vec<Labels>,
-    /// Only robots that are active, revoked, retired or unenrolled
+    /// Only robots that are active, revoked, retired, unenrolled, incoming or departed
     #[arg(long)]
     pub status: Option<RobotStatus>,
     /// Only robots whose ID contains TEXT

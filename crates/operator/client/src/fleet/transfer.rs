@@ -1,0 +1,420 @@
+//! Moves robots between cells. [`qlease_registry::Transfer`] has the steps.
+//!
+//! Only `Receive` is planned. Each later step follows from the state of the two cells, so any operator
+//! of both sites can finish a move, and several can try at once.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem;
+use std::path::PathBuf;
+
+use futures::future::try_join_all;
+use qlease_config::{ConfigError, read_file};
+use qlease_core::signing_key::generate_random_bytes;
+use qlease_core::{ClusterId, Digest, RobotId, SiteId, ZoneSet, codec};
+use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
+use qlease_registry::{
+    Arrival, EntryError, Labels, Outcome, RobotAction, RobotChange, RobotDetails, RobotFilter,
+    RobotStatus, SignedDecision, Transfer,
+};
+
+use super::{CellResults, Fleet, FleetPlan, Urgency, add_cell_prefix};
+use crate::pending::remove_record;
+use crate::robot_details::DetailScope;
+use crate::{
+    ChangePlan, ChangeReport, ChangeState, Client, ClientError, EntryReport, EntryResult,
+    PlanOptions, RobotOperation, Selector, UnappliedCause,
+};
+
+/// A file with this extension names a cell that may have unfinished moves.
+const MARKER_EXTENSION: &str = "moving";
+/// Two rounds finish a move. Each concurrent revocation or second client can cost another.
+const ROUND_COUNT_MAX: usize = 6;
+
+impl Fleet {
+    /// Returns the only cell with `site`, if there are several cells.
+    pub(super) async fn find_transfer_target(
+        &self,
+        site: &str,
+    ) -> Result<Option<Client>, ClientError> {
+        if self.has_one_cell() {
+            return Ok(None);
+        }
+        let cells = self.select_all_cells().select_site(site).await?;
+        Ok(cells.get_only_cell().ok().cloned())
+    }
+
+    /// Plans a move to `site` of `target`, from whichever cell each robot is in.
+    pub(super) async fn plan_transfer(
+        &self,
+        selector: &Selector,
+        target: Client,
+        site: &str,
+        zones: &[String],
+    ) -> Result<FleetPlan, ClientError> {
+        let sites = target.get_site_directory().await?;
+        let site_id = sites.find_site(site)?.id;
+        let zones = sites.find_zones(site_id, zones)?;
+        // This selects the robots that the role can change, and binds them to their versions.
+        let selection = RobotOperation::UpdateLabels {
+            labels: Labels::default(),
+            remove: Vec::new(),
+        };
+        let plan = self.plan_in_answering_cells(
+            selector,
+            &selection,
+            PlanOptions::default(),
+            Urgency::Normal,
+        );
+        let mut plan = plan.await?;
+        plan.preview.unchanged_ids.clear();
+        let mut arrivals = ChangePlan {
+            is_verified: true,
+            ..ChangePlan::default()
+        };
+        for (cell, part) in &mut plan.parts {
+            part.unchanged_ids.clear();
+            let changes = mem::take(&mut part.changes).into_iter();
+            let versions = changes.map(|change| {
+                (
+                    change.robot_id,
+                    change.action.get_expected_version().unwrap_or(0),
+                )
+            });
+            if cell.cell_name == target.cell_name {
+                part.changes
+                    .extend(versions.map(|(robot_id, expected_version)| {
+                        let action = RobotAction::Move {
+                            expected_version,
+                            site_id,
+                            zones: zones.clone(),
+                        };
+                        RobotChange { robot_id, action }
+                    }));
+                continue;
+            }
+            let (ids, versions): (Vec<_>, Vec<_>) = versions.unzip();
+            let (mut robots, records, role) = tokio::try_join!(
+                cell.read_stored_details(ids.clone()),
+                target.get_robots(&ids),
+                target.get_role()
+            )?;
+            cell.add_omitted_changes(&mut robots, DetailScope::Revocations)
+                .await?;
+            for (((robot_id, details), version), record) in
+                robots.into_iter().zip(versions).zip(records)
+            {
+                let record = record.unwrap_or_default();
+                let arrival =
+                    create_arrival(cell, details, version, (site_id, &zones), record.version);
+                let action = arrival.and_then(|action| {
+                    (action.check_entry(&role, &record).map(|()| action))
+                        .map_err(|error| add_cell_prefix(target.get_cell_name(), error))
+                });
+                match action {
+                    Ok(action) => arrivals.changes.push(RobotChange { robot_id, action }),
+                    Err(message) => {
+                        arrivals.add_unapplied_id(&robot_id, UnappliedCause::Ineligible, message)
+                    }
+                }
+            }
+        }
+        let omitted_ids =
+            BTreeSet::from_iter(arrivals.not_applied.iter().map(|note| note.id.as_str()));
+        (plan.preview.robots).retain(|robot| !omitted_ids.contains(robot.id.as_str()));
+        (plan.preview.not_applied).extend_from_slice(&arrivals.not_applied);
+        if !(arrivals.changes.is_empty() && arrivals.not_applied.is_empty()) {
+            plan.parts.push((target, arrivals));
+        }
+        Ok(plan)
+    }
+
+    /// Finishes the moves that this key has left unfinished, or with `covers_all_moves` every move to a
+    /// selected cell. Returns a report for each cell that had one.
+    pub async fn resume_transfers(
+        &self,
+        covers_all_moves: bool,
+    ) -> CellResults<Option<ChangeReport>> {
+        let markers = self.cells[0].list_transfer_markers();
+        let resume_cell = async |cell: &Client| {
+            let own_markers = markers
+                .iter()
+                .filter(|(_, id)| *id == Some(cell.get_cluster_id()));
+            if own_markers.clone().next().is_none() && !covers_all_moves {
+                return Ok(None);
+            }
+            cell.require_latest_rules().await?;
+            let filter = RobotFilter {
+                status: Some(RobotStatus::Incoming),
+                ..RobotFilter::default()
+            };
+            let ids = cell
+                .list_robots(&filter)
+                .await?
+                .into_iter()
+                .map(|(id, _)| id);
+            let robots = cell.read_stored_details(ids.collect()).await?.into_iter();
+            let transfers = BTreeMap::from_iter(
+                robots.filter_map(|(id, details)| Some((id, details.facts.transfer?.id))),
+            );
+            let mut report = ChangeReport::default();
+            report
+                .entries
+                .extend(transfers.keys().map(|id| EntryReport {
+                    cell: cell.cell_name.clone(),
+                    id: id.clone(),
+                    action: "receive",
+                    result: EntryResult::Applied { version: 0 },
+                }));
+            let reason = "finishes an interrupted move";
+            report.set_transfer_results(&cell.finish_transfers(&transfers, reason).await?);
+            own_markers.for_each(|(path, _)| remove_record(path));
+            Ok(Some(report).filter(|_| !transfers.is_empty()))
+        };
+        let mut results = super::collect_results(&self.cells, resume_cell, |_, _| None).await;
+        if covers_all_moves {
+            results.failures.extend(self.list_unusable_cells());
+        }
+        results
+    }
+}
+
+/// Creates the `Receive` of the robot that `source` has with `details`, and had at `source_version` in the preview.
+fn create_arrival(
+    source: &Client,
+    details: RobotDetails,
+    source_version: u64,
+    (site_id, zones): (SiteId, &ZoneSet),
+    expected_version: u64,
+) -> Result<RobotAction, String> {
+    let (record, revocations) = (details.record, details.revocations.recorded);
+    let enrolment = (record.enrolment).filter(|_| record.version == source_version);
+    let enrolment = enrolment.ok_or("robot has changed during the preview")?;
+    if revocations.len() > RECORDED_REVOCATION_COUNT_MAX
+        || revocations.is_empty() != (record.status == RobotStatus::Active)
+    {
+        return Err(format!(
+            "robot has over {RECORDED_REVOCATION_COUNT_MAX} revocations, or unknown ones"
+        ));
+    }
+    Ok(RobotAction::Receive(Box::new(Arrival {
+        expected_version,
+        transfer: Transfer {
+            id: Digest(generate_random_bytes()),
+            peer: source.get_cluster_id(),
+            source_version,
+            origin: (details.facts.transfer).map_or(enrolment.key_hash, |last| last.origin),
+            key_hash: enrolment.key_hash,
+        },
+        site_id,
+        zones: zones.clone(),
+        labels: enrolment.labels,
+        revocations: Vec::from_iter(revocations.iter().map(|revocation| revocation.digest)),
+    })))
+}
+
+impl Client {
+    /// Records that the `Receive` entries of `signed` may need [`Fleet::resume_transfers`].
+    pub(super) fn write_transfer_marker(
+        &self,
+        signed: &SignedDecision,
+    ) -> Result<Option<PathBuf>, ConfigError> {
+        let Some(store) = &self.pending_store else {
+            return Ok(None);
+        };
+        let path = store.get_path(signed.compute_digest(), MARKER_EXTENSION);
+        store.write_file(&path, &codec::encode(&self.get_cluster_id()))?;
+        Ok(Some(path))
+    }
+
+    fn list_transfer_markers(&self) -> Vec<(PathBuf, Option<ClusterId>)> {
+        let paths = (self.pending_store.iter())
+            .flat_map(|store| store.list_files(MARKER_EXTENSION).unwrap_or_default());
+        let read_marker = |path: &PathBuf| codec::decode(&read_file(path, 1024).ok()?, 1024).ok();
+        Vec::from_iter(paths.map(|path| (path.clone(), read_marker(&path))))
+    }
+
+    /// Takes the remaining steps of the `transfers` to this cell, and returns the result of each. After
+    /// an error, any of them can be unfinished.
+    pub(super) async fn finish_transfers(
+        &self,
+        transfers: &BTreeMap<RobotId, Digest>,
+        reason: &str,
+    ) -> Result<BTreeMap<RobotId, EntryResult>, ClientError> {
+        let (mut results, mut errors) = (BTreeMap::new(), BTreeMap::new());
+        for round in 0..=ROUND_COUNT_MAX {
+            let open_ids = transfers.keys().filter(|id| !results.contains_key(*id));
+            let mut by_source = HashMap::<_, Vec<_>>::new();
+            for (id, RobotDetails { record, facts, .. }) in self
+                .read_stored_details(open_ids.cloned().collect())
+                .await?
+            {
+                let error = match (
+                    record.status,
+                    facts
+                        .transfer
+                        .filter(|transfer| transfer.id == transfers[&id]),
+                ) {
+                    (RobotStatus::Incoming, Some(transfer))
+                        if round < ROUND_COUNT_MAX && !errors.contains_key(&id) =>
+                    {
+                        (by_source.entry(transfer.peer).or_default()).push((
+                            id,
+                            record.version,
+                            *transfer,
+                        ));
+                        continue;
+                    }
+                    (RobotStatus::Incoming, Some(_)) => errors
+                        .remove(&id)
+                        .unwrap_or_else(|| EntryError::Incoming.to_string()),
+                    (RobotStatus::Departed, Some(_)) => {
+                        "robot has changed since the preview, so it stays in its cell".into()
+                    }
+                    (RobotStatus::Active | RobotStatus::Revoked, _) => {
+                        results.insert(
+                            id,
+                            EntryResult::Applied {
+                                version: record.version,
+                            },
+                        );
+                        continue;
+                    }
+                    (status, _) => format!("robot is now {status} in this cell"),
+                };
+                results.insert(id, EntryResult::Rejected { error });
+            }
+            let steps = (by_source.into_iter())
+                .map(|(source, robots)| self.advance_transfers(source, robots, reason));
+            errors.extend(try_join_all(steps).await?.into_iter().flatten());
+        }
+        Ok(results)
+    }
+
+    /// Takes the next step for `robots`, each with its version here. Returns the errors that are final.
+    async fn advance_transfers(
+        &self,
+        source_id: ClusterId,
+        robots: Vec<(RobotId, u64, Transfer)>,
+        reason: &str,
+    ) -> Result<Vec<(RobotId, String)>, ClientError> {
+        let describe_orphan = |id: RobotId| {
+            let remedy = "it is not in the configuration, or one of the two was restored; `qlease robot release --cell` drops this record";
+            (
+                id,
+                format!("the move from cluster {source_id} cannot be finished, because {remedy}"),
+            )
+        };
+        let Some(source) =
+            (self.iter_other_cells()).find(|cell| cell.get_cluster_id() == source_id)
+        else {
+            return Ok(robots
+                .into_iter()
+                .map(|(id, ..)| describe_orphan(id))
+                .collect());
+        };
+        let source = source.with_person(self.person.clone());
+        let name_source =
+            |error| ClientError::from_failures(vec![super::CellFailure::new(&source, error)]);
+        let ids = robots.iter().map(|(id, ..)| id.clone()).collect();
+        let sources = source.read_stored_details(ids).await.map_err(name_source)?;
+        let (mut departures, mut conclusions, mut errors) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut sequences, peer) = (BTreeSet::new(), self.get_cluster_id());
+        for ((robot_id, expected_version, transfer), (_, details)) in
+            robots.into_iter().zip(sources)
+        {
+            match details
+                .facts
+                .transfer
+                .filter(|other| other.id == transfer.id)
+            {
+                // A restored cell may have lost a revocation.
+                Some(other) if other.peer != peer => errors.push(describe_orphan(robot_id)),
+                Some(_) => {
+                    sequences.insert(details.record.last_sequence);
+                    let action = RobotAction::Activate { expected_version };
+                    conclusions.push(RobotChange { robot_id, action });
+                }
+                None if details.record.version > transfer.source_version => {
+                    let action = RobotAction::CancelTransfer { expected_version };
+                    conclusions.push(RobotChange { robot_id, action });
+                }
+                None => {
+                    let action = RobotAction::Depart(Box::new(Transfer { peer, ..transfer }));
+                    departures.push(RobotChange { robot_id, action });
+                }
+            }
+        }
+        errors.extend(
+            source
+                .submit_steps(departures, reason)
+                .await
+                .map_err(name_source)?,
+        );
+        if !sequences.is_empty() {
+            let waits = sequences
+                .into_iter()
+                .map(|sequence| source.wait_until_effective(sequence));
+            try_join_all(waits).await.map_err(name_source)?;
+        }
+        errors.extend(self.submit_steps(conclusions, reason).await?);
+        Ok(errors)
+    }
+
+    /// Waits until no robot grants the trust that the decision at `sequence` removed (P3). It uses only
+    /// the monotonic clock, because cells have no common time.
+    async fn wait_until_effective(&self, sequence: u64) -> Result<(), ClientError> {
+        let digest = self.read_log_entry(sequence).await?.record.digest;
+        self.get_acknowledgement(digest).await?;
+        tokio::time::sleep(self.get_trust_bundle().timing.get_revocation_bound()).await;
+        Ok(())
+    }
+
+    /// Submits `changes`, and returns the errors that another reading of the state cannot resolve.
+    async fn submit_steps(
+        &self,
+        changes: Vec<RobotChange>,
+        reason: &str,
+    ) -> Result<Vec<(RobotId, String)>, ClientError> {
+        let ids = Vec::from_iter(changes.iter().map(|change| change.robot_id.clone()));
+        let acknowledgements = self.change_robots(changes, reason).await?.into_iter();
+        let outcomes = acknowledgements.flat_map(|acknowledgement| acknowledgement.record.outcomes);
+        Ok(Vec::from_iter(ids.into_iter().zip(outcomes).filter_map(
+            |(id, outcome)| match outcome {
+                Outcome::Rejected(
+                    error @ (EntryError::SiteNotPermitted { .. } | EntryError::ActionNotPermitted),
+                ) => Some((id, add_cell_prefix(self.get_cell_name(), error))),
+                _ => None,
+            },
+        )))
+    }
+}
+
+impl ChangeReport {
+    /// Replaces each applied `receive` entry with the result of its move, which is unknown unless
+    /// `results` has it.
+    pub(super) fn set_transfer_results(&mut self, results: &BTreeMap<RobotId, EntryResult>) {
+        for entry in self
+            .entries
+            .iter_mut()
+            .filter(|entry| entry.action == "receive")
+        {
+            entry.action = "move";
+            if let EntryResult::Applied { .. } = entry.result {
+                entry.result = results
+                    .get(&entry.id)
+                    .cloned()
+                    .unwrap_or(EntryResult::Unknown);
+            }
+        }
+        let count_entries = |is_match: fn(&EntryResult) -> bool| {
+            (self.entries.iter())
+                .filter(|entry| is_match(&entry.result))
+                .count()
+        };
+        self.applied_count = count_entries(|result| matches!(result, EntryResult::Applied { .. }));
+        self.rejected_count =
+            count_entries(|result| matches!(result, EntryResult::Rejected { .. }));
+        self.unknown_count = count_entries(|result| *result == EntryResult::Unknown);
+        self.update_state(self.state == ChangeState::Refused);
+    }
+}
