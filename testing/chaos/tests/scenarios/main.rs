@@ -16,6 +16,7 @@ mod known_failures;
 mod latency;
 mod motion;
 mod overload;
+mod radio_share;
 mod smoke;
 mod stall_recovery;
 mod suite;

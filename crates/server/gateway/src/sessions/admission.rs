@@ -39,7 +39,7 @@ const DEFERRAL_UPLINK_DELAY: Duration = Duration::from_millis(170);
 /// The same for the access point's delay, which also shows a queue that only the downlink has.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(440);
 /// The least time between two samples of one robot, so that its retries do not outweigh other robots.
-const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(300);
+const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(800);
 /// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
 const CLOCK_DRIFT_DIVISOR: u32 = 1000;
 

@@ -74,7 +74,7 @@ fn longer_queue_sheds_more_in_either_direction() {
 
 #[test]
 fn overload_sheds_nothing_at_another_access_point() {
-    let (_, levels) = run_delays(2, |robot| match robot % 2 {
+    let (_, levels) = run_delays(3, |robot| match robot % 2 {
         0 => ("a", Delay::BothWays(100)),
         _ => ("b", Delay::BothWays(2)),
     });
@@ -115,7 +115,7 @@ fn overload_ends_within_two_seconds() {
 
 #[test]
 fn overload_stops_pushes_and_replies_to_retries_that_crossed_one() {
-    let (mut fleet, _) = run_delays(2, |_| ("a", Delay::BothWays(100)));
+    let (mut fleet, _) = run_delays(3, |_| ("a", Delay::BothWays(100)));
     fleet.send_proof(0, 1, ProofKind::Retransmission);
     fleet.assert_deliveries(600, &[]);
     let mut lease = crate::scripted_fleet::create_lease_request(&crate::harness::TestRobot::new(0));

@@ -21,12 +21,15 @@ const SAMPLE_SPACING: Duration = Duration::from_millis(10);
 /// An older sample counts as no delay.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
 
-/// A queue of this delay is an overload once it has lasted for [`BURST_DURATION_MAX`].
+/// A queue of this delay is a *burst*, which usually drains by itself.
 pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(120);
-const BURST_DURATION_MAX: Duration = Duration::from_millis(600);
-/// The most that a shorter burst adds to the peak.
-const BURST_PEAK_MAX: Duration = Duration::from_millis(110);
-/// For this long after an overload, every burst counts as one.
+/// The most that a burst adds to the peak, before and after the first of [`BURST_DURATIONS`].
+const BURST_PEAKS: [Duration; 2] = [Duration::from_millis(110), Duration::from_millis(125)];
+/// After the second of these it is an overload.
+const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(1000), Duration::from_millis(1600)];
+/// So is a queue of this delay, which is about to drop frames.
+const FULL_QUEUE_DELAY: Duration = Duration::from_millis(360);
+/// For this long after an overload, a burst counts as a lasting one.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(20);
 /// A higher peak would shed no more, and only take longer to decay.
 const PEAK_MAX: Duration = Duration::from_millis(400);
@@ -139,14 +142,19 @@ impl QueueFilter {
         if delay < OVERLOAD_DELAY {
             self.burst_since = now;
         }
-        let is_lasting = now >= self.burst_since + BURST_DURATION_MAX;
-        let delay_max = match (is_lasting, now < self.overloaded_until) {
-            (false, false) => BURST_PEAK_MAX,
-            (false, true) if !has_frequent_changes => OVERLOAD_DELAY,
-            _ => PEAK_MAX,
+        let duration = now.saturating_duration_since(self.burst_since);
+        let has_recent_overload = now < self.overloaded_until;
+        let is_overload = duration >= BURST_DURATIONS[1]
+            || delay >= FULL_QUEUE_DELAY
+            || has_recent_overload && has_frequent_changes;
+        let delay_max = match is_overload {
+            true => PEAK_MAX,
+            false => {
+                BURST_PEAKS[usize::from(duration >= BURST_DURATIONS[0] || has_recent_overload)]
+            }
         };
         self.peak_delay = self.peak_delay.max(delay.min(delay_max));
-        if self.peak_delay >= OVERLOAD_DELAY {
+        if self.peak_delay > BURST_PEAKS[1] {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
         QueueEstimate {
@@ -284,10 +292,10 @@ mod tests {
 
     #[test]
     fn only_a_lasting_queue_is_an_overload() {
-        for (duration_ms, expected) in [(500, false), (1000, true)] {
+        for (duration_ms, expected) in [(900, false), (1300, true)] {
             let mut filter = QueueFilter::default();
             run_filter(&mut filter, 10_000, 0..10);
-            let [highest, _] = run_filter(&mut filter, duration_ms, 300..400);
+            let [highest, _] = run_filter(&mut filter, duration_ms, 200..300);
             assert_eq!(u128::from(highest) >= OVERLOAD_DELAY.as_millis(), expected);
         }
     }
