@@ -92,8 +92,8 @@ pub(crate) struct PeerSet {
     tag_failures: Vec<TokenBucket>,
     /// By gateway index.
     notice_sources: Vec<NoticeSource>,
-    /// When a second gateway last confirmed a notice.
-    notice_confirmed_at: Option<MonotonicTime>,
+    /// When a header last had removals, or a second gateway confirmed a notice.
+    removal_seen_at: Option<MonotonicTime>,
     /// When the robot last verified a lease.
     renewed_at: MonotonicTime,
     /// When [`Self::review_disputes`] is next due.
@@ -167,7 +167,7 @@ impl PeerSet {
             approach_times: ApproachTimes::default(),
             pose_clock: PoseClock::new(&seed, now),
             notice_sources: gateways().map(|_| NoticeSource::default()).collect(),
-            notice_confirmed_at: None,
+            removal_seen_at: None,
             renewed_at: MonotonicTime::ZERO,
             dispute_timeout: MonotonicTime::MAX,
             nonces: IssuedNonces::default(),

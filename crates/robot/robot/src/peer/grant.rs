@@ -52,6 +52,7 @@ impl PeerSet {
             .iter()
             .any(|header| !header.removals.is_empty())
         {
+            self.removal_seen_at = Some(context.now);
             for entry in self
                 .cache
                 .iter_mut()

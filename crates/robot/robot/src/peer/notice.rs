@@ -20,9 +20,9 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long the notices of a gateway are ignored after a false one.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(600);
 
-/// For this long after a second gateway has confirmed a notice, the robot expects it to confirm the next.
+/// For this long after a header with removals or a confirmed notice, the next notice is probably true.
 const INCIDENT_DURATION: Duration = Duration::from_secs(10);
-/// How long it then waits for that before it asks. The second notice leaves 60 ms after the first.
+/// How long the robot then waits for the second gateway before it asks. The second notice leaves 60 ms after the first.
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 /// The time from a dispute to its renewal, in which an overtaken first notice can arrive.
 const DISPUTE_DELAY: Duration = Duration::from_millis(20);
@@ -35,7 +35,7 @@ const DISPUTE_TIMEOUT: Duration = Duration::from_millis(220);
 const DISPUTE_DURATION: Duration = Duration::from_millis(500);
 /// The time without requests for a peer whose removal the headers show. If it is reinstated meanwhile,
 /// its own proofs end that time.
-const QUIET_DURATION: Duration = Duration::from_secs(5);
+const QUIET_DURATION: Duration = Duration::from_secs(10);
 
 /// The notices of one gateway.
 #[derive(Default)]
@@ -189,7 +189,7 @@ impl PeerSet {
                 self.dispute_timeout = self.dispute_timeout.min(now + DISPUTE_DELAY);
             } else if was_trusted {
                 let is_incident = self
-                    .notice_confirmed_at
+                    .removal_seen_at
                     .is_some_and(|time| now < time + INCIDENT_DURATION);
                 // As after a timeout, a proof through another gateway then counts as a miss of this one.
                 neighbour.request = RequestState::Pending {
@@ -203,9 +203,36 @@ impl PeerSet {
                 };
             }
             if is_confirmation {
-                self.notice_confirmed_at = Some(now);
+                self.removal_seen_at = Some(now);
             }
             neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
+            self.advance_confirmations(context, gateway);
+        }
+    }
+
+    /// Asks at once if `gateway` alone has just cancelled several peers, which a lie does and a block rarely.
+    fn advance_confirmations(&mut self, context: &PeerContext<'_>, gateway: usize) {
+        let is_waiting = |neighbour: &Neighbour| {
+            neighbour.mailboxes[gateway].notice.is_some()
+                && matches!(neighbour.request, RequestState::Pending { sent_at, timeout_count: 0, .. } if context.now < sent_at + CONFIRMATION_DELAY)
+        };
+        if self
+            .neighbours
+            .iter()
+            .filter(|neighbour| is_waiting(neighbour))
+            .count()
+            > 1
+        {
+            for neighbour in self
+                .neighbours
+                .iter_mut()
+                .filter(|neighbour| is_waiting(neighbour))
+            {
+                if let RequestState::Pending { timeout, .. } = &mut neighbour.request {
+                    *timeout = neighbour.needed_at.max(context.now).min(*timeout);
+                }
+                neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
+            }
         }
     }
 

@@ -249,7 +249,7 @@ fn revoked_robot_believes_one_gateway_unless_it_can_renew() {
 }
 
 #[test]
-fn notice_that_the_headers_confirm_stops_requests_for_five_seconds() {
+fn notice_that_the_headers_confirm_stops_requests_for_ten_seconds() {
     let mut site = Site::with_trusted_pair(2);
     site.end_mutual_contact(0, 1);
     site.revoke_robot(1);
@@ -258,8 +258,24 @@ fn notice_that_the_headers_confirm_stops_requests_for_five_seconds() {
     site.advance_ms(4000);
     site.sent.clear();
     site.begin_contact(0, 1);
-    for (duration_ms, expected) in [(4900, false), (200, true)] {
+    for (duration_ms, expected) in [(9900, false), (200, true)] {
         site.advance_ms(duration_ms);
         assert_eq!(site.sent.iter().any(|sent| sent.gateway == 1), expected);
+    }
+}
+
+#[test]
+fn single_notice_in_an_incident_waits_100_ms_for_the_second_gateway_and_two_do_not() {
+    for (peer_count, expected_ms) in [(1, 111), (2, 11)] {
+        let mut site = Site::with_trusted_pair(3);
+        site.begin_mutual_contact(0, 2);
+        site.revoke_robot(10);
+        site.renew_all();
+        site.advance_ms(200);
+        (1..=peer_count).for_each(|peer| site.deliver_notice(0, 0, peer, 1));
+        site.advance_ms(expected_ms - 5);
+        site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+        site.advance_ms(5);
+        site.assert_trust(0, 1);
     }
 }
