@@ -283,8 +283,10 @@ impl ContactTracker {
                     contact.handle = robot.open_contact(now, robot_id, proximity)?;
                     contact.proximity = proximity;
                 }
-                if proximity == Proximity::Near {
-                    contact.named_at = now;
+                // Only an idle contact can have been excluded from the reports.
+                if proximity == Proximity::Near
+                    && std::mem::replace(&mut contact.named_at, now) + OMITTED_LIFETIME <= now
+                {
                     robot.set_contact_reported(contact.handle, true);
                 }
                 Ok(contact)
