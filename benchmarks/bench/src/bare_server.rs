@@ -101,6 +101,7 @@ fn encode_with_proofs(target: &Target, mut delivery: Delivery) -> Vec<u8> {
         DeliveryItem::Proof(DeliveredProof {
             peer: item.peer,
             stamp: create_stamp(now, false),
+            is_abbreviated: false,
             pose: None,
             proof: item.proof,
         })

@@ -126,6 +126,7 @@ impl Collusion {
                 DeliveryItem::Proof(DeliveredProof {
                     peer: PeerName::Id(peer.clone()),
                     stamp,
+                    is_abbreviated: false,
                     pose: None,
                     proof,
                 }),

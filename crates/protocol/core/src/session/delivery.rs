@@ -8,7 +8,7 @@ use super::admission::RadioAdvice;
 use super::compact::{
     read_indexes, read_list, read_version, write_indexes, write_list, write_version,
 };
-use super::proof::{DeliveredProof, PROOF_FLAG};
+use super::proof::{DeliveredProof, PROOF_TYPE_MIN};
 use super::sync::{ExchangeMessage, RelayTimestamp};
 use super::table::TableReply;
 use crate::codec::create_data_error;
@@ -119,7 +119,9 @@ impl BorshSerialize for DeliveryItem {
 impl BorshDeserialize for DeliveryItem {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match u8::deserialize_reader(reader)? {
-            flags @ PROOF_FLAG.. => Self::Proof(DeliveredProof::read_after_flags(flags, reader)?),
+            flags @ PROOF_TYPE_MIN.. => {
+                Self::Proof(DeliveredProof::read_after_type(flags, reader)?)
+            }
             EXCHANGE_TYPE => Self::Exchange {
                 peer: RobotId::deserialize_reader(reader)?,
                 message: ExchangeMessage::deserialize_reader(reader)?,

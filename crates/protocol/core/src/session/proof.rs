@@ -14,9 +14,17 @@ const ROBOT_ID_FLAG: u8 = 0x08;
 const ECHO_FLAG: u8 = 0x10;
 /// [`ProofItem::needs_grant`], or the presence of [`DeliveredProof::pose`].
 const CONTEXT_FLAG: u8 = 0x20;
-/// Set in every proof, and in no other [`DeliveryItem`](super::DeliveryItem).
-pub(super) const PROOF_FLAG: u8 = 0x80;
-const UNUSED_FLAG: u8 = 0x40;
+/// Only in a [`DeliveredProof`].
+const ABBREVIATED_FLAG: u8 = 0x40;
+const LONG_FORM_FLAG: u8 = 0x80;
+
+/// Most proofs are refreshes of a contact with no other flag, abbreviated if they are delivered. Their
+/// *short form* starts with this marker plus the 14 bits of the index, most significant byte first.
+const SHORT_FORM_MARKER: u16 = 0x4000;
+const PLAIN_ITEM_FLAGS: u8 = LONG_FORM_FLAG | HAS_CONTACT_FLAG | ProofKind::Refresh as u8;
+const PLAIN_DELIVERY_FLAGS: u8 = PLAIN_ITEM_FLAGS | ABBREVIATED_FLAG;
+/// The lowest first byte of a proof. Every other [`DeliveryItem`](super::DeliveryItem) has a lower one.
+pub(super) const PROOF_TYPE_MIN: u8 = SHORT_FORM_MARKER.to_be_bytes()[0];
 
 /// How an item names a robot. A false name makes a proof's tag fail, so neither form is trusted.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -84,6 +92,8 @@ pub struct DeliveredProof {
     pub peer: PeerName,
     /// The stamp of its sync.
     pub stamp: ProofStamp,
+    /// Whether only the time of `stamp` is sent. Its other fields are those of the sender's previous proof.
+    pub is_abbreviated: bool,
     /// The pose of its sync.
     pub pose: Option<StampedPose>,
     /// The proof.
@@ -92,14 +102,18 @@ pub struct DeliveredProof {
 
 impl BorshSerialize for ProofItem {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_proof(&self.peer, &self.proof, self.needs_grant, writer)
+        let flags = CONTEXT_FLAG * u8::from(self.needs_grant);
+        write_proof(&self.peer, &self.proof, flags, PLAIN_ITEM_FLAGS, writer)
     }
 }
 
 impl BorshDeserialize for ProofItem {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let flags = u8::deserialize_reader(reader)?;
-        let (peer, proof) = read_proof(flags, reader)?;
+        let first_byte = u8::deserialize_reader(reader)?;
+        let (flags, peer, proof) = read_proof(first_byte, PLAIN_ITEM_FLAGS, reader)?;
+        if flags & ABBREVIATED_FLAG != 0 {
+            return Err(create_data_error("proof in a sync is abbreviated"));
+        }
         Ok(Self {
             peer,
             needs_grant: flags & CONTEXT_FLAG != 0,
@@ -110,36 +124,66 @@ impl BorshDeserialize for ProofItem {
 
 impl BorshSerialize for DeliveredProof {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        write_proof(&self.peer, &self.proof, self.pose.is_some(), writer)?;
-        self.stamp.serialize(writer)?;
+        let flags = (CONTEXT_FLAG * u8::from(self.pose.is_some()))
+            | (ABBREVIATED_FLAG * u8::from(self.is_abbreviated));
+        write_proof(&self.peer, &self.proof, flags, PLAIN_DELIVERY_FLAGS, writer)?;
+        if self.is_abbreviated {
+            self.stamp.time_ms.serialize(writer)?;
+        } else {
+            self.stamp.serialize(writer)?;
+        }
         write_flagged(&self.pose, writer)
     }
 }
 
 impl DeliveredProof {
-    pub(super) fn read_after_flags(flags: u8, reader: &mut impl io::Read) -> io::Result<Self> {
-        let (peer, proof) = read_proof(flags, reader)?;
+    pub(super) fn read_after_type(first_byte: u8, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (flags, peer, proof) = read_proof(first_byte, PLAIN_DELIVERY_FLAGS, reader)?;
+        let is_abbreviated = flags & ABBREVIATED_FLAG != 0;
+        let stamp = if is_abbreviated {
+            ProofStamp {
+                time_ms: u16::deserialize_reader(reader)?,
+                ..ProofStamp::default()
+            }
+        } else {
+            ProofStamp::deserialize_reader(reader)?
+        };
         Ok(Self {
             peer,
-            stamp: ProofStamp::deserialize_reader(reader)?,
+            stamp,
+            is_abbreviated,
             pose: read_flagged(flags & CONTEXT_FLAG != 0, reader)?,
             proof,
         })
     }
 }
 
+/// Returns the first two bytes of the short form, if `peer` has one.
+fn find_short_form(peer: &PeerName) -> Option<[u8; 2]> {
+    match peer {
+        PeerName::Index(GrantIndex(index)) if *index < SHORT_FORM_MARKER.into() => {
+            Some((SHORT_FORM_MARKER | *index as u16).to_be_bytes())
+        }
+        _ => None,
+    }
+}
+
 fn write_proof(
     peer: &PeerName,
     proof: &KeyProof,
-    has_context_flag: bool,
+    outer_flags: u8,
+    plain_flags: u8,
     writer: &mut impl io::Write,
 ) -> io::Result<()> {
-    let flags = PROOF_FLAG
+    let flags = LONG_FORM_FLAG
+        | outer_flags
         | proof.kind as u8
         | (HAS_CONTACT_FLAG * u8::from(proof.has_contact))
         | (ROBOT_ID_FLAG * u8::from(matches!(peer, PeerName::Id(_))))
-        | (ECHO_FLAG * u8::from(proof.echo.is_some()))
-        | (CONTEXT_FLAG * u8::from(has_context_flag));
+        | (ECHO_FLAG * u8::from(proof.echo.is_some()));
+    if let Some(bytes) = find_short_form(peer).filter(|_| flags == plain_flags) {
+        return (bytes, proof.tag).serialize(writer);
+    }
     flags.serialize(writer)?;
     match peer {
         PeerName::Index(index) => write_index(index, writer)?,
@@ -149,23 +193,38 @@ fn write_proof(
     proof.tag.serialize(writer)
 }
 
-fn read_proof(flags: u8, reader: &mut impl io::Read) -> io::Result<(PeerName, KeyProof)> {
-    if flags & (PROOF_FLAG | UNUSED_FLAG) != PROOF_FLAG {
-        return Err(create_data_error(format_args!(
-            "invalid proof flags {flags:#04x}"
-        )));
-    }
-    let peer = match flags & ROBOT_ID_FLAG {
-        0 => PeerName::Index(read_index(reader)?),
-        _ => PeerName::Id(RobotId::deserialize_reader(reader)?),
+/// Returns the flags too, which are `plain_flags` in the short form.
+fn read_proof(
+    first_byte: u8,
+    plain_flags: u8,
+    reader: &mut impl io::Read,
+) -> io::Result<(u8, PeerName, KeyProof)> {
+    let (flags, peer) = match first_byte {
+        ..PROOF_TYPE_MIN => {
+            return Err(create_data_error(format_args!(
+                "invalid proof type {first_byte:#04x}"
+            )));
+        }
+        PROOF_TYPE_MIN..LONG_FORM_FLAG => {
+            let word = u16::from_be_bytes([first_byte, u8::deserialize_reader(reader)?]);
+            (
+                plain_flags,
+                PeerName::Index(GrantIndex((word - SHORT_FORM_MARKER).into())),
+            )
+        }
+        flags if flags & ROBOT_ID_FLAG == 0 => (flags, PeerName::Index(read_index(reader)?)),
+        flags => (flags, PeerName::Id(RobotId::deserialize_reader(reader)?)),
     };
+    if first_byte == plain_flags && find_short_form(&peer).is_some() {
+        return Err(create_data_error("proof is not in its short form"));
+    }
     let proof = KeyProof {
         kind: borsh::from_slice(&[flags & KIND_MASK])?,
         has_contact: flags & HAS_CONTACT_FLAG != 0,
         echo: read_flagged(flags & ECHO_FLAG != 0, reader)?,
         tag: BorshDeserialize::deserialize_reader(reader)?,
     };
-    Ok((peer, proof))
+    Ok((flags, peer, proof))
 }
 
 #[cfg(test)]
@@ -176,15 +235,60 @@ mod tests {
     fn every_valid_flag_byte_has_one_encoding() {
         let valid_flags = (0..=u8::MAX).filter(|&flags| {
             let peer: &[u8] = match flags & ROBOT_ID_FLAG {
+                _ if flags < LONG_FORM_FLAG => &[7],
                 0 => &[7],
                 _ => b"\x01a",
             };
-            let size = if flags & ECHO_FLAG == 0 { 8 } else { 12 };
+            let size = if flags & ECHO_FLAG == 0 || flags < LONG_FORM_FLAG {
+                8
+            } else {
+                12
+            };
             let bytes = [&[flags], peer, &[0; 12][..size]].concat();
             borsh::from_slice::<ProofItem>(&bytes)
                 .inspect(|item| assert_eq!(borsh::to_vec(item).unwrap(), bytes))
                 .is_ok()
         });
-        assert!(valid_flags.eq(0x80..0xc0));
+        assert!(valid_flags.eq((0x40..0xc0).filter(|&flags| flags != PLAIN_ITEM_FLAGS)));
+    }
+
+    #[test]
+    fn refresh_takes_10_bytes_up_and_12_down() {
+        let proof = KeyProof {
+            kind: ProofKind::Refresh,
+            has_contact: true,
+            echo: None,
+            tag: [9; 8],
+        };
+        for (index, is_abbreviated, expected) in [
+            (0, true, [10, 12]),
+            (16_383, true, [10, 12]),
+            (16_383, false, [10, 18]),
+            (16_384, true, [12, 14]),
+        ] {
+            let peer = PeerName::Index(GrantIndex(index));
+            let item = ProofItem {
+                peer: peer.clone(),
+                needs_grant: false,
+                proof,
+            };
+            let stamp = ProofStamp {
+                time_ms: 5,
+                ..ProofStamp::default()
+            };
+            let delivered = super::super::DeliveryItem::Proof(DeliveredProof {
+                peer,
+                stamp,
+                is_abbreviated,
+                pose: None,
+                proof,
+            });
+            let [up, down] = [borsh::to_vec(&item), borsh::to_vec(&delivered)].map(Result::unwrap);
+            assert_eq!([up.len(), down.len()], expected);
+            assert_eq!(
+                (borsh::from_slice(&up).ok(), borsh::from_slice(&down).ok()),
+                (Some(item), Some(delivered))
+            );
+        }
     }
 }

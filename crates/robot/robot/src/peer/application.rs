@@ -60,7 +60,8 @@ pub(super) struct IssuedNonces {
 }
 
 impl IssuedNonces {
-    /// Returns the random bits of the nonce for the interval of true time with `interval_number`.
+    /// Returns the random bits of the nonce for the interval of true time with `interval_number`. They
+    /// change only if an interval may repeat, so that gateways can omit them.
     pub(super) fn issue_nonce(
         &mut self,
         now: MonotonicTime,
@@ -69,6 +70,9 @@ impl IssuedNonces {
     ) -> [u8; 4] {
         let newest = self.entries.front();
         if newest.is_none_or(|&(_, (number, _))| number != interval_number) {
+            let held_bits = newest
+                .filter(|(_, (number, _))| *number < interval_number)
+                .map(|(_, (_, bits))| *bits);
             let lifetime = if self.supports_challenges {
                 CHALLENGE_NONCE_LIFETIME
             } else {
@@ -76,8 +80,10 @@ impl IssuedNonces {
             };
             self.entries
                 .truncate(self.iter_unexpired(now, lifetime).count());
-            self.entries
-                .push_front((now, (interval_number, rng.random())));
+            self.entries.push_front((
+                now,
+                (interval_number, held_bits.unwrap_or_else(|| rng.random())),
+            ));
         }
         self.entries[0].1.1
     }
@@ -231,5 +237,21 @@ impl PeerSet {
             })
             .ok_or(MessageError::InvalidAuthenticator)?;
         Ok(nonce_time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn random_bits_change_exactly_when_the_time_steps_back() {
+        let (mut nonces, mut rng) = (IssuedNonces::default(), ChaCha20Rng::from_seed([1; 32]));
+        let bits = [5, 6, 90, 6, 7, 7]
+            .map(|number| nonces.issue_nonce(MonotonicTime::ZERO, number, &mut rng));
+        let has_changed = bits.windows(2).map(|pair| pair[0] != pair[1]);
+        assert!(has_changed.eq([false, false, true, false, false]));
     }
 }

@@ -4,7 +4,8 @@ use core::time::Duration;
 
 use qlease_core::lease::compute_deadline;
 use qlease_core::session::{
-    DeliveredProof, DeliveryItem, ExchangeMessage, KeyProof, PeerName, ProofKind, SYNC_PERIOD_MAX,
+    DeliveredProof, DeliveryItem, ExchangeMessage, KeyProof, PeerName, ProofKind, ProofStamp,
+    SYNC_PERIOD_MAX,
 };
 use qlease_core::{MonotonicTime, RobotId};
 
@@ -63,15 +64,20 @@ impl PeerSet {
         let DeliveredProof {
             peer,
             stamp,
+            is_abbreviated,
             pose,
             proof,
         } = delivered;
         let now = context.now;
         let latest_now = context.time_bounds.ok_or(PeerError::StaleProof)?.latest;
-        let stamp = FullStamp::expand_time(stamp, pose, latest_now);
+        let mut stamp = FullStamp::expand_time(stamp, pose, latest_now);
         // R9: the deadline depends on the proof's time, and not on its arrival.
         let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
             .map_err(|_| PeerError::StaleProof)?;
+        let index = match peer {
+            PeerName::Index(index) => Some(index),
+            PeerName::Id(_) => None,
+        };
         let peer = &match peer {
             PeerName::Id(robot_id) => {
                 self.load_grant(context, &robot_id);
@@ -89,8 +95,23 @@ impl PeerSet {
         if now < self.tag_failures[gateway].get_ready_time(TAG_FAILURE_BURST) {
             return Err(PeerError::RateLimited);
         }
+        if is_abbreviated
+            && let Some(previous) = self
+                .neighbours
+                .find_neighbour(peer)
+                .and_then(|known| known.newest_proof)
+        {
+            stamp.stamp = ProofStamp {
+                time_ms: stamp.stamp.time_ms,
+                ..previous.stamp.stamp
+            };
+        }
         let Some(key) = self.find_proof_key(gateway, peer, stamp, proof) else {
             self.tag_failures[gateway].charge_cost(now, TAG_FAILURE_COST);
+            // The proof with the whole stamp was lost, and a lookup gets another.
+            if let Some(index) = index.filter(|_| is_abbreviated) {
+                self.extra_syncs[gateway].push_lookup(index, None);
+            }
             let needs_exchange = match proof.kind {
                 ProofKind::Request | ProofKind::Retransmission => true,
                 // The peer may use a candidate whose ciphertext was lost. While the robot holds any

@@ -193,3 +193,15 @@ fn robot_with_a_lease_of_the_closed_epoch_gets_a_new_contacts_grant() {
     assert_eq!(fleet.robots[0].get_site_version(), held_version);
     assert!(fleet.is_trusted(0, handle));
 }
+
+#[test]
+fn restarted_robot_gets_whole_stamps_and_stays_trusted() {
+    let mut fleet = boot_robots(2);
+    let handle = fleet.begin_contact(1, 0);
+    fleet.run_for(5000);
+    // Only the peer's contact makes robot 0 send proofs, so it must learn of that from a refresh.
+    let pair_key = fleet.robots[0].export_pair_keys().next().unwrap();
+    fleet.robots[0] = fleet.create_robot(0);
+    fleet.robots[0].import_pair_key(&pair_key);
+    fleet.run_steps(10_000, |fleet| assert!(fleet.is_trusted(1, handle)));
+}

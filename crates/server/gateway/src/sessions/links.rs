@@ -57,6 +57,8 @@ pub(super) struct Link {
     pub(super) grant_state: GrantState,
     /// Whether the robot's last item for the peer showed that it lacks the peer's grant.
     pub(super) needs_id: bool,
+    /// Whether a reply has had the nonce and the version byte of `proof`, so that the next can omit them.
+    pub(super) is_stamp_delivered: bool,
     /// Whether a held reply waits for the peer's pose.
     pub(super) is_pose_expected: bool,
     /// Whether the reply that is being written omits the stored proof.

@@ -5,8 +5,8 @@ mod delivery;
 use std::time::Duration;
 
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, FramePacer, PeerName, ProofItem, ProofKind, REPLY_HOLD_MAX,
-    RelayTimestamp, SYNC_PERIOD_MAX, Schedule, Shedding, Sync, TableRequest,
+    DeliveryItem, ExchangeMessage, FramePacer, PeerName, ProofItem, ProofKind, ProofStamp,
+    REPLY_HOLD_MAX, RelayTimestamp, SYNC_PERIOD_MAX, Schedule, Shedding, Sync, TableRequest,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
@@ -140,6 +140,8 @@ impl Mailbox {
         if std::mem::replace(&mut self.site_version, sync.site_version) != sync.site_version {
             // A grant in transit may be one that the robot could not verify.
             for (_, link) in self.links.iter_links() {
+                // Only a robot that has just started has no version.
+                link.is_stamp_delivered &= sync.site_version.0 > 0;
                 link.grant_sent_at = link.grant_sent_at.min(now - 2 * PUSH_DELAY_MAX);
             }
         }
@@ -184,6 +186,12 @@ impl Mailbox {
         if held.is_some_and(|held| held.sequence.wrapping_sub(proof.sequence).cast_signed() > 0) {
             return;
         }
+        link.is_stamp_delivered &= link.proof.is_some_and(|held| {
+            ProofStamp {
+                time_ms: proof.stamp.time_ms,
+                ..held.stamp
+            } == proof.stamp
+        });
         (link.proof, link.has_ambiguous_version) = (Some(proof), has_ambiguous_version);
         if link.proof_state != ProofState::Urgent {
             link.proof_state = ProofState::Stored;
@@ -415,6 +423,7 @@ impl Mailbox {
     /// Ends the last scheduled sync. If its reply `is_lost`, the next has its proofs and grants again.
     pub(super) fn end_last_reply(&mut self, is_lost: bool) {
         for (_, link) in self.links.iter_links() {
+            link.is_stamp_delivered &= !is_lost;
             if link.proof_state == ProofState::InLastReply {
                 link.proof_state =
                     [ProofState::Delivered, ProofState::Stored][usize::from(is_lost)];

@@ -348,3 +348,32 @@ fn push_has_the_first_proofs_of_contacts_and_the_next_reply_repeats_them() {
     fleet.send_kind(0, SyncKind::Scheduled);
     fleet.assert_deliveries(0, &["0: Grant 2 v1, Refresh #1, Refresh 2"]);
 }
+
+#[test]
+fn refresh_omits_an_unchanged_stamp_unless_the_robot_may_lack_it() {
+    let mut fleet = ScriptedFleet::with_primary(2);
+    for (delay_ms, site_version, nonce_byte, kind, expected) in [
+        (0, 1, 1, SyncKind::Scheduled, false),
+        (1000, 1, 1, SyncKind::Scheduled, true),
+        (30, 1, 1, RETRY, false),
+        (1000, 1, 1, SyncKind::Scheduled, true),
+        (1000, 1, 2, SyncKind::Scheduled, false),
+        (1000, 1, 2, SyncKind::Scheduled, true),
+        (1000, 0, 2, SyncKind::Scheduled, false),
+        (1000, 1, 2, SyncKind::Scheduled, true),
+        (2500, 1, 2, SyncKind::Scheduled, false),
+    ] {
+        fleet.take_deliveries(delay_ms);
+        fleet.template.site_version = SiteVersion(site_version);
+        fleet.send_proof(0, 1, Refresh);
+        let mut sync = fleet.create_sync(1, [create_proof_item(0, Refresh)]);
+        sync.proofs.as_mut().unwrap().set.stamp.nonce = [nonce_byte; 4];
+        fleet.send_sync(1, sync);
+        fleet.send_kind(0, kind);
+        let (_, delivery) = fleet.take_deliveries(0).remove(0);
+        assert!(
+            matches!(&delivery.items[0], DeliveryItem::Proof(proof) if proof.is_abbreviated == expected),
+            "{delay_ms} {site_version} {nonce_byte}: {delivery:?}"
+        );
+    }
+}

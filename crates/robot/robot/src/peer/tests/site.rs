@@ -365,6 +365,7 @@ impl Site {
                 let proof = DeliveredProof {
                     peer: PeerName::Id(get_id(robot)),
                     stamp: set.stamp,
+                    is_abbreviated: false,
                     pose: set.pose,
                     proof: item.proof,
                 };

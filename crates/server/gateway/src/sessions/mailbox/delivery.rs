@@ -15,6 +15,8 @@ use crate::sessions::links::{GrantState, KEY_PROOF_LIFETIME, KnownGrants, Link, 
 
 /// An older timestamp no longer describes the radio's queue, and is not echoed.
 const ECHO_AGE_MAX: Duration = Duration::from_millis(1500);
+/// A delivery arrives within this time.
+const QUEUE_DELAY_MAX: Duration = Duration::from_millis(500);
 /// How often a grant of an ambiguous version goes with its robot's proofs, in case it was lost.
 const GRANT_REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -202,6 +204,12 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         let Some(stored) = link.proof.filter(|_| self.is_proof_due(link)) else {
             return;
         };
+        // The robot forgets a peer once its proof has expired. An urgent proof may repair a loss.
+        let is_abbreviated = link.is_stamp_delivered
+            && link.proof_state == ProofState::Stored
+            && !link.needs_id
+            && self.now + QUEUE_DELAY_MAX < link.trusted_until;
+        link.is_stamp_delivered |= self.has_inbox;
         link.proof_state = match link.proof_state {
             _ if self.has_inbox => ProofState::InLastReply,
             // Nothing repeats a push that the robot does not await, so the next reply has the proof again.
@@ -219,6 +227,7 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         self.write_item(&DeliveryItem::Proof(DeliveredProof {
             peer: name,
             stamp: stored.stamp,
+            is_abbreviated,
             pose: stored.pose,
             proof: stored.proof,
         }));
