@@ -29,9 +29,10 @@ def test_table_survives_restart_and_damage(site: Cluster) -> None:
     wait_until(lambda: agent.get_status()["site_version"] > version, "the next version")
 
     table_file = agent.state_directory / "grant-table.bin"
-    for damage in (lambda data: data.replace(b"amr-3", b"amr-9"), lambda data: data[:-1]):
+    for is_truncated in (False, True):
         agent.stop_process()
-        table_file.write_bytes(damage(table_file.read_bytes()))
+        data = table_file.read_bytes()
+        table_file.write_bytes(data[:-1] if is_truncated else data.replace(b"amr-3", b"amr-9"))
         agent.start_process()
         agent.wait_for_lease()
         assert get_table_version(agent) is None
