@@ -18,7 +18,7 @@ After the [grant table](grant-table.md), a robot took 804 when steady and 1,171 
 |---|--:|--:|--:|
 | Before | 804 | 1,171 | 334 |
 | Proofs pause 250 ms after a contact's omission | −20 | −16 | |
-| No requests for 5 s for a peer whose notice the headers or the table confirm; the second gateway's notice replaces the confirmation | −5 | −140 | 377 |
+| No requests for 5 s (later 10) for a peer whose notice the headers or the table confirm; the second gateway's notice replaces the confirmation | −5 | −140 | 377 |
 | The second gateway's notice replaces the repetition | 0 | −17 | 352 |
 
 The first row's gain is that of the proofs' bytes in the breakdown. A contact that returns from a pause is never paused again, because its omissions are
@@ -57,3 +57,31 @@ One short sample had made the next eight contacts request at once. Asking for a 
 
 **An unannounced contact cannot be much faster.** Whichever robot senses the other first waits for four radio hops, of 4 ms on average. At 1.25 such contacts
 a second, that is 2.0% of the time. The 2 ms iterations of these runs add about 0.6, and lost frames and roaming gaps about 0.4.
+
+## Fewer confirmations, and smaller formats
+
+| Change, on seeds 1 and 2 | Steady | Incident |
+|---|--:|--:|
+| Before | 671; 755 | 936; 963 |
+| After two gateways have only a later grant, no requests until the next header (seed 2) | 756 | 926 |
+| A single notice after recent removals waits 100 ms for the second gateway, and the quiet time is 10 s | 665; 755 | 900; 912 |
+| The same with admission, on a tenth of the channel | 669; 756 | 902; 911 |
+| A refresh takes 10 bytes up and 12 down, instead of 11 and 18 | 656; 741 | 897; 907 |
+
+The nonce's random bits now change only at a start or when the time steps back, so a gateway delivers them once for each contact. A peer can then predict
+later nonces, which gives it nothing: it holds the pair key. A nonce of two bytes would have saved a third of that without state, but weakens the replay check.
+
+## Roofline
+
+| Part, steady on seed 1 | Frames a second | µs/s | Least for these formats |
+|---|--:|--:|--:|
+| Syncs and replies: frames, IP and session headers | 2.02 | 228 | 226 |
+| Proofs of 10 near and 5 approaching peers | | 58 | 53 |
+| Lease queries and chain values | | 38 | 38 |
+| Certificates, 0.3 a second | 0.92 | 270 | 268 |
+| Contact reports and idle sessions | 0.23 | 31 | 6 |
+| Requests, notices, retries and grants | 0.24 | 31 | 10 |
+| Total | 3.41 | 656 | 601 |
+
+So the exchange is within 10% of its roofline. Certificates vary with the seed's changes, up to about 450 when every renewal needs one, and the roofline is then 780.
+An incident adds two pushes for each of 0.3 notices a second, 66 in all. What remains is to let contact reports and keep-alives share the sync's frame.

@@ -32,7 +32,7 @@ impl PeerSet {
         item: DeliveryItem,
     ) {
         let result = match item {
-            DeliveryItem::Proof(proof) => self.handle_proof(context, gateway, proof),
+            DeliveryItem::Proof(proof) => self.handle_proof(context, gateway, &proof),
             DeliveryItem::Exchange { peer, message } => {
                 self.load_grant(context, &peer);
                 self.handle_exchange(context, gateway, &peer, Some(&message))
@@ -55,39 +55,25 @@ impl PeerSet {
         self.statistics.dropped_datagram_count += u64::from(result.is_err());
     }
 
-    fn handle_proof(
+    /// Finds the sender of a proof, and the key under which it verifies. `None` awaits a lookup.
+    fn authenticate_proof(
         &mut self,
         context: &mut PeerContext<'_>,
         gateway: usize,
-        delivered: DeliveredProof,
-    ) -> Result<(), PeerError> {
-        let DeliveredProof {
-            peer,
-            stamp,
-            is_abbreviated,
-            pose,
-            proof,
-        } = delivered;
-        let now = context.now;
-        let latest_now = context.time_bounds.ok_or(PeerError::StaleProof)?.latest;
-        let mut stamp = FullStamp::expand_time(stamp, pose, latest_now);
-        // R9: the deadline depends on the proof's time, and not on its arrival.
-        let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
-            .map_err(|_| PeerError::StaleProof)?;
-        let index = match peer {
-            PeerName::Index(index) => Some(index),
-            PeerName::Id(_) => None,
-        };
-        let peer = &match peer {
+        delivered: &DeliveredProof,
+        stamp: &mut FullStamp,
+    ) -> Result<Option<(RobotId, AnswerKey)>, PeerError> {
+        let (now, proof) = (context.now, delivered.proof);
+        let peer = match &delivered.peer {
             PeerName::Id(robot_id) => {
-                self.load_grant(context, &robot_id);
-                robot_id
+                self.load_grant(context, robot_id);
+                robot_id.clone()
             }
-            PeerName::Index(index) => {
+            &PeerName::Index(index) => {
                 let Some(robot_id) = self.find_granted_robot(context, index) else {
                     let due_at = (proof.kind != ProofKind::Refresh).then_some(now);
                     self.extra_syncs[gateway].push_lookup(index, due_at);
-                    return Ok(());
+                    return Ok(None);
                 };
                 robot_id
             }
@@ -95,37 +81,54 @@ impl PeerSet {
         if now < self.tag_failures[gateway].get_ready_time(TAG_FAILURE_BURST) {
             return Err(PeerError::RateLimited);
         }
-        if is_abbreviated
-            && let Some(previous) = self
-                .neighbours
-                .find_neighbour(peer)
-                .and_then(|known| known.newest_proof)
+        let neighbour = self.neighbours.find_neighbour(&peer);
+        if delivered.is_abbreviated
+            && let Some(previous) = neighbour.and_then(|known| known.newest_proof)
         {
             stamp.stamp = ProofStamp {
                 time_ms: stamp.stamp.time_ms,
                 ..previous.stamp.stamp
             };
         }
-        let Some(key) = self.find_proof_key(gateway, peer, stamp, proof) else {
-            self.tag_failures[gateway].charge_cost(now, TAG_FAILURE_COST);
-            // The proof with the whole stamp was lost, and a lookup gets another.
-            if let Some(index) = index.filter(|_| is_abbreviated) {
-                self.extra_syncs[gateway].push_lookup(index, None);
-            }
-            let needs_exchange = match proof.kind {
-                ProofKind::Request | ProofKind::Retransmission => true,
-                // The peer may use a candidate whose ciphertext was lost. While the robot holds any
-                // other key its timeouts repeat only proofs, and a peer without a contact has none.
-                ProofKind::Answer => self
-                    .neighbours
-                    .find_neighbour(peer)
-                    .is_some_and(Neighbour::is_request_stalled),
-                ProofKind::Refresh => false,
-            };
-            if needs_exchange {
-                self.handle_exchange(context, gateway, peer, None)?;
-            }
-            return Err(PeerError::InvalidTag);
+        if let Some(key) = self.find_proof_key(gateway, &peer, *stamp, proof) {
+            return Ok(Some((peer, key)));
+        }
+        self.tag_failures[gateway].charge_cost(now, TAG_FAILURE_COST);
+        // The proof with the whole stamp was lost, and a lookup gets another.
+        if delivered.is_abbreviated
+            && let PeerName::Index(index) = delivered.peer
+        {
+            self.extra_syncs[gateway].push_lookup(index, None);
+        }
+        let needs_exchange = match proof.kind {
+            ProofKind::Request | ProofKind::Retransmission => true,
+            // The peer may use a candidate whose ciphertext was lost. While the robot holds any
+            // other key its timeouts repeat only proofs, and a peer without a contact has none.
+            ProofKind::Answer => neighbour.is_some_and(Neighbour::is_request_stalled),
+            ProofKind::Refresh => false,
+        };
+        if needs_exchange {
+            self.handle_exchange(context, gateway, &peer, None)?;
+        }
+        Err(PeerError::InvalidTag)
+    }
+
+    fn handle_proof(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        delivered: &DeliveredProof,
+    ) -> Result<(), PeerError> {
+        let (now, pose, proof) = (context.now, delivered.pose, delivered.proof);
+        let latest_now = context.time_bounds.ok_or(PeerError::StaleProof)?.latest;
+        let mut stamp = FullStamp::expand_time(delivered.stamp, pose, latest_now);
+        // R9: the deadline depends on the proof's time, and not on its arrival.
+        let deadline = compute_deadline(stamp.get_time() + KEY_PROOF_LIFETIME, latest_now, now)
+            .map_err(|_| PeerError::StaleProof)?;
+        let Some((ref peer, key)) =
+            self.authenticate_proof(context, gateway, delivered, &mut stamp)?
+        else {
+            return Ok(());
         };
         // Without a contact, only its peers can show the robot that its gateway withholds.
         let trusts_any_report = proof.kind == ProofKind::Retransmission
