@@ -30,9 +30,8 @@ static SERVER: LazyLock<Server> = LazyLock::new(|| {
     let runtime = Runtime::new().unwrap();
     let console = runtime.block_on(async {
         let (client, origin) = (Client::connect(options).unwrap(), ORIGIN.parse().unwrap());
-        Console::start_with_client(
-            client,
-            Default::default(),
+        Console::start_with_fleet(
+            client.into(),
             qlease_console::LocalAddress::Port(0),
             AccessToken::generate(),
             Some(qlease_console::ProxyOptions {
@@ -76,6 +75,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             "",
         ),
         ("GET", "decisions.csv?since=2020-01-31T14:00Z&until=8h", ""),
+        ("GET", "decisions?cell=default&after=default:1,a:2", ""),
         ("GET", "events?after=0", ""),
         ("GET", "operations/0/robots", ""),
         (

@@ -265,7 +265,9 @@ impl Fleet {
         }
     }
 
-    fn map_cells(&self, map_cell: impl Fn(&Client) -> Client) -> Self {
+    /// Replaces each client with one of the same cell, such as that of [`Client::with_timeout`].
+    #[must_use]
+    pub fn map_cells(&self, map_cell: impl Fn(&Client) -> Client) -> Self {
         Self {
             cells: self.cells.iter().map(&map_cell).collect(),
             other_cells: self.other_cells.iter().map(&map_cell).collect(),

@@ -3,6 +3,7 @@
 /** @import { Schemas } from "./api.js" */
 /** @import { Content } from "./dom.js" */
 import { callApi } from "./api.js";
+import { addCell } from "./cells.js";
 import { createAlert, createLink, joinLinks, localizeTimes } from "./dom.js";
 import { requestRefresh } from "./refresh.js";
 
@@ -39,8 +40,8 @@ export class Advisor {
   createAdvice({ code, next_step: nextStep }, { robot, report }, { canAddTrust, canRemoveTrust }) {
     const cause = ["limited", "would_be_limited"].includes(code) ? report?.status.conservative_reason : code;
     if (cause === "untrusted_neighbour")
-      return this.getLookup(cause, () => describeUntrustedNeighbours(robot.id)) ?? [];
-    if (cause === "no_quorum") return [createLink("replicas", "See the replicas.")];
+      return this.getLookup(cause, () => describeUntrustedNeighbours(robot)) ?? [];
+    if (cause === "no_quorum") return [createLink(addCell("replicas", robot.cell), "See the replicas.")];
     // A command needs an operator's key, and most need one that can add trust.
     if (!canAddTrust && nextStep.includes("`qlease ")) {
       const canRevoke = code === "cloned_key" && canRemoveTrust && robot.status === "active";
@@ -86,15 +87,15 @@ export class Advisor {
 }
 
 /** @param {Schemas["Exposure"]} exposure */
-export const listUntrustedLinks = ({ contacts, statuses }) =>
+export const listUntrustedLinks = ({ contacts, statuses, cell }) =>
   contacts
     .filter(({ id }) => statuses[id] !== "active")
-    .map(({ id }) => createLink(`robots/${id}`, `${id} (${statuses[id]})`));
+    .map(({ id }) => createLink(addCell(`robots/${id}`, cell), `${id} (${statuses[id]})`));
 
-/** @param {string} id */
-async function describeUntrustedNeighbours(id) {
+/** @param {Schemas["Robot"]} robot */
+async function describeUntrustedNeighbours({ id, cell }) {
   const links = listUntrustedLinks(
-    await callApi(`/robots/${encodeURIComponent(id)}/contacts?since=${NEIGHBOUR_PERIOD_MIN}m`),
+    await callApi(addCell(`/robots/${encodeURIComponent(id)}/contacts?since=${NEIGHBOUR_PERIOD_MIN}m`, cell)),
   );
   const period = `the last ${NEIGHBOUR_PERIOD_MIN} minutes`;
   return links.length > 0
@@ -111,9 +112,12 @@ async function describeEnrolment(id) {
   const tokens = await callApi("/join-tokens");
   for (const token of tokens.filter(({ state }) => state === "usable")) {
     /** @type {Schemas["WaitingList"] | null} Another operator's token needs its file. */
-    const list = await callApi(`/join-tokens/${token.id}/waiting`, {}).catch(() => null);
+    const list = await callApi(addCell(`/join-tokens/${token.id}/waiting`, token.cell), {}).catch(() => null);
     if (list?.robots.some((robot) => robot.id === id))
-      return ["It waits for approval. ", createLink(`join/${token.id}`, "Open its join token.")];
+      return [
+        "It waits for approval. ",
+        createLink(addCell(`join/${token.id}`, token.cell), "Open its join token."),
+      ];
   }
   return ["Check the ID, which is case-sensitive, or ", createLink("join", "add or approve the robot.")];
 }

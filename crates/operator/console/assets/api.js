@@ -9,7 +9,7 @@ const POLL_AGE_MAX_MS = 5000;
 /** How often a request without a timeout checks that the console still answers. */
 const LIVENESS_INTERVAL_MS = 5000;
 /** The POST requests that change nothing in the cluster. */
-const READ_ONLY_PATH_PATTERN = /^\/operations$|\/waiting$/;
+const READ_ONLY_PATH_PATTERN = /^\/operations$|\/waiting($|\?)/;
 const TOKEN_PATTERN = /^[0-9a-f]{64}$/i;
 
 /** The signer that the page shows. The console refuses a write if another would sign it. */
@@ -155,10 +155,13 @@ function throwConnectionError(cause) {
   throw new ConnectionError("The console does not answer.", { cause });
 }
 
-/** @returns {Promise<Schemas["Overview"]>} */
-export async function getOverview() {
+/**
+ * @param {string} [cell] The only cell that the result describes.
+ * @returns {Promise<Schemas["Overview"]>}
+ */
+export async function getOverview(cell) {
   /** @type {Schemas["Overview"]} */
-  const overview = await callApi("/overview");
+  const overview = await callApi(cell ? `/overview?${formatQuery({ cell })}` : "/overview");
   if (overview.age_ms > POLL_AGE_MAX_MS)
     throw new Error(`The console last polled the cluster ${Math.round(overview.age_ms / 1000)} s ago.`);
   return overview;

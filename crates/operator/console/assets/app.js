@@ -146,19 +146,25 @@ function createTokenPrompt() {
 
 function refreshHeader() {
   const [operatorLabel, banners] = [getElement("#operator"), getElement("#cluster-alert")];
-  let [signerId, isRoleShown] = ["", false];
+  let [signerId, roles, isRoleShown] = ["", "", false];
   const loadHeader = async () => {
     const overview = await getOverview();
     updateChildren(banners, createBanners(overview));
     const { id, person } = overview.signer;
     if (id !== signerId) [signerId, isRoleShown, operatorLabel.textContent] = [id, false, person];
     setExpectedSigner(id);
+    const currentRoles = overview.cells.map((cell) => cell.role).join();
+    if (currentRoles !== roles) [roles, isRoleShown] = [currentRoles, false];
     document.body.classList.toggle("key-refused", overview.is_key_refused);
     if (overview.is_key_refused) [isRoleShown, operatorLabel.textContent] = [false, "Key refused"];
-    else if (!isRoleShown && !overview.read_error) {
+    else if (!isRoleShown && overview.cells.some((cell) => !cell.read_error)) {
       /** @type {Schemas["Operator"]} */
-      const { name, role } = await callApi("/operator");
-      [isRoleShown, operatorLabel.textContent] = [true, `${person ?? name} (${role})`];
+      const { name, role, cells = [] } = await callApi("/operator");
+      const hasOneRole = cells.every((cell) => cell.role === role);
+      [isRoleShown, operatorLabel.textContent] = [
+        true,
+        `${person ?? name} (${hasOneRole ? role : "role differs by cell"})`,
+      ];
     }
   };
   return refreshPeriodically(

@@ -2,6 +2,7 @@
 
 /** @import { Schemas } from "./api.js" */
 import { callApi } from "./api.js";
+import { addCell, createCellLink, createCellWarnings } from "./cells.js";
 import { createAlert, createElement, createErrorAlert, createTable, formatCount } from "./dom.js";
 import { requestRefresh } from "./refresh.js";
 
@@ -77,7 +78,7 @@ export class ApprovalLog {
       if (!report?.unknown_count) continue;
       /** @type {Schemas["DecisionStatus"][]} */
       const statuses = await Promise.all(
-        report.decisions.map(({ digest }) => callApi(`/decisions/${digest}`)),
+        report.decisions.map(({ digest, cell }) => callApi(addCell(`/decisions/${digest}`, cell))),
       );
       if (statuses.some(({ state }) => state !== "acknowledged")) continue;
       const entries = statuses
@@ -139,6 +140,10 @@ function showReport(approval, report) {
   approval.report = report;
   approval.element.replaceChildren(
     createAlert(errors.length === 0 ? "success" : "error", summary),
+    ...createCellWarnings(
+      "Not checked for these IDs and keys",
+      (report.unchecked_cells ?? []).map(createCellLink),
+    ),
     errors.length === 0 ? "" : createTable(errors, { "Not acknowledged": (error) => error }, ""),
   );
 }

@@ -2,6 +2,15 @@
 
 /** @import { Schemas } from "./api.js" */
 import { callApi } from "./api.js";
+import {
+  addCell,
+  createCellLink,
+  createDatedCellLink,
+  createSiteLink,
+  formatCells,
+  getCellState,
+  hasCellNames,
+} from "./cells.js";
 import { createAlert, createElement, createLink, formatCount, joinLinks } from "./dom.js";
 import { createForm } from "./form.js";
 
@@ -34,6 +43,38 @@ const GATEWAY_PROBLEMS = [
   ],
 ];
 
+/** @type {[import("./dom.js").Tone, string, (cell: Schemas["Cell"]) => boolean][]} The first match applies. */
+const CELL_PROBLEMS = [
+  [
+    "error",
+    "The trust bundle cannot be read, so nothing is sent or saved for them. Install it and restart the console. Cells",
+    (cell) => cell.cluster_id === null,
+  ],
+  [
+    "error",
+    "The replicas refuse this console's key, so it can neither read nor change these cells",
+    (cell) => cell.is_key_refused || cell.is_health_unknown,
+  ],
+  [
+    "error",
+    "Too many replicas have lost their disks. Recover these cells",
+    (cell) => Boolean(cell.data_loss),
+  ],
+  [
+    "error",
+    "This console reaches no quorum. If only the WAN is cut, robots keep full speed, and only an operator on site can revoke them. Cells",
+    (cell) => !cell.has_quorum,
+  ],
+  ["warning", "The figures of these cells are out of date", (cell) => cell.read_error !== null],
+  [
+    "error",
+    "This shared console's key can add trust. Replace it with a responder's in these cells",
+    (cell) => cell.is_key_privileged,
+  ],
+  ["warning", "One more replica failure slows these cells", (cell) => cell.tolerable_failure_count === 0],
+];
+const LISTED_DUPLICATE_COUNT_MAX = 5;
+
 /** @param {Schemas["Overview"]} overview */
 export const createBanners = (overview) =>
   overview.is_key_refused
@@ -42,18 +83,46 @@ export const createBanners = (overview) =>
 
 /** @param {Schemas["Overview"]} overview */
 const createStateAlerts = (overview) => [
-  ...createClusterAlerts(overview),
+  ...(hasCellNames(overview) ? createCellAlerts(overview.cells) : createClusterAlerts(overview)),
+  ...createDuplicateAlerts(overview),
   ...createCloneAlerts(overview.cloned_robots),
-  ...createGatewayAlerts(overview.sites),
+  // The alert of a cell that does not answer covers its gateways.
+  ...createGatewayAlerts(
+    overview.sites.filter(({ cell }) => !cell || !getCellState(overview, cell).read_error),
+  ),
   ...createPendingAlerts(overview),
   ...createDiskAlerts(overview.disks),
   ...overview.feed_warnings.map((warning) => createAlert("warning", `Gateway keys: ${warning}`)),
 ];
 
+/** @param {Schemas["Cell"][]} cells */
+function createCellAlerts(cells) {
+  return CELL_PROBLEMS.flatMap(([tone, message], index) => {
+    const links = cells
+      .filter((cell) => CELL_PROBLEMS.findIndex(([, , isMatch]) => isMatch(cell)) === index)
+      .map((cell) => (cell.read_error ? createDatedCellLink(cell) : createCellLink(cell.name)));
+    return links.length > 0 ? [createAlert(tone, message, ...joinLinks(links))] : [];
+  });
+}
+
 /** @param {Schemas["Overview"]} overview */
-function createClusterAlerts({ health, read_error: readError }) {
+function createDuplicateAlerts({ duplicates, duplicate_count: count }) {
+  const alerts = duplicates.slice(0, LISTED_DUPLICATE_COUNT_MAX).map(({ description, robots }) => {
+    const links = robots.map(({ id, cell }) => createLink(addCell(`robots/${id}`, cell), `${id} in ${cell}`));
+    return createAlert(
+      "error",
+      `Duplicate: ${description}. Revoke or retire the wrong one`,
+      ...joinLinks(links),
+    );
+  });
+  const message = `${formatCount(count - alerts.length, "more duplicate")}. \`qlease doctor\` lists all.`;
+  return count > alerts.length ? [...alerts, createAlert("error", message)] : alerts;
+}
+
+/** @param {Schemas["Overview"]} overview */
+function createClusterAlerts({ health, cells: [cell], read_error: readError }) {
   const link = createLink("replicas", "See the replicas.");
-  if (isHealthUnknown(health))
+  if (cell.is_health_unknown)
     return [
       createAlert("error", "The cluster's state is unknown: replicas refuse this operator's key. ", link),
     ];
@@ -74,16 +143,12 @@ function createClusterAlerts({ health, read_error: readError }) {
   return [];
 }
 
-/** @param {Schemas["Health"]} health */
-export const isHealthUnknown = (health) =>
-  !health.has_quorum && health.replicas.some((replica) => replica.state === "unknown");
-
 /** @param {Schemas["Site"][]} sites */
 function createGatewayAlerts(sites) {
   return GATEWAY_PROBLEMS.flatMap(([tone, message], index) => {
     const links = sites
       .filter((site) => GATEWAY_PROBLEMS.findIndex(([, , isMatch]) => isMatch(site.gateways)) === index)
-      .map(({ name }) => createLink(`fleet/${encodeURIComponent(name)}`, `site ${name}`));
+      .map((site) => createSiteLink(site, `site ${site.name}`));
     return links.length > 0 ? [createAlert(tone, message, ...joinLinks(links))] : [];
   });
 }
@@ -91,8 +156,11 @@ function createGatewayAlerts(sites) {
 /** @param {Schemas["Overview"]} overview */
 function createPendingAlerts(overview) {
   const { pending_operations: operations, pending_errors: errors, unread_operations: unread } = overview;
-  const links = operations.map(({ id, robot_count: count }) =>
-    createLink(`change/${id}`, formatCount(count, "robot")),
+  const links = operations.map(({ id, robot_count: count, cells }) =>
+    createLink(
+      `change/${id}`,
+      formatCount(count, "robot") + (cells.length > 0 ? ` (${formatCells(cells)})` : ""),
+    ),
   );
   const message = `${formatCount(links.length, "change")} without an acknowledgement, which this console keeps sending`;
   return [
@@ -107,6 +175,9 @@ function createPendingAlerts(overview) {
         }),
       ),
     ),
+    ...overview.pending_operator_removals.map((error) =>
+      createAlert("error", `This console keeps sending an operator's removal: ${error}`),
+    ),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
   ];
 }
@@ -115,9 +186,13 @@ function createPendingAlerts(overview) {
 function createDiskAlerts(disks) {
   // Replicas that share a file system have the same description.
   const lowDisks = disks.filter((disk) => disk.is_low);
-  const links = [...new Set(lowDisks.map((disk) => disk.description))].map((description) => {
-    const ids = lowDisks.filter((disk) => disk.description === description).map((disk) => disk.replica_id);
-    return createLink("replicas", `replica${ids.length > 1 ? "s" : ""} ${ids.join(", ")} (${description})`);
+  const groups = new Map(lowDisks.map((disk) => [`${disk.cell} ${disk.description}`, disk]));
+  const links = [...groups.values()].map(({ cell, description }) => {
+    const ids = lowDisks
+      .filter((disk) => disk.cell === cell && disk.description === description)
+      .map((disk) => disk.replica_id);
+    const text = `replica${ids.length > 1 ? "s" : ""} ${ids.join(", ")}${cell ? ` of ${cell}` : ""} (${description})`;
+    return createLink(addCell("replicas", cell), text);
   });
   return links.length > 0 ? [createAlert("warning", "Disk space is low", ...joinLinks(links))] : [];
 }

@@ -49,6 +49,7 @@ export async function previewDraft(draft, replacedId) {
       search: draft.search || undefined,
       revoked_by: digests.length > 0 ? digests : undefined,
     },
+    cell: draft.cell || undefined,
     change: { action, zones },
     replaces: replacedId,
     lift_all_revocations: action === "reinstate" && draft.lift_all_revocations === "true",

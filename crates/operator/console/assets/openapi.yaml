@@ -7,6 +7,7 @@ info:
     A POST with an X-Expected-Signer header fails with status 412 unless that is the signer.id of /overview.
     Registry reads are confirmed
     by a quorum of replicas. Motion modes are reported by robots through gateways and are advisory.
+    A request covers all cells unless it names some. It fails if one of them does not answer, or its response names that cell.
 servers: [{ url: /api/v1 }]
 security: [{ token: [] }]
 
@@ -15,6 +16,7 @@ paths:
     get:
       operationId: getOverview
       summary: Replica health and sites, polled every 2 s
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: The latest poll. Available without a quorum.
@@ -24,7 +26,7 @@ paths:
     get:
       operationId: getHistory
       summary: Robots by motion mode for up to ten minutes since the console started
-      parameters: [{ name: site, in: query, schema: { type: string } }]
+      parameters: [{ name: site, in: query, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: Samples, oldest first. There are none from before the first read of the sites, or while the console was paused.
@@ -34,7 +36,7 @@ paths:
     get:
       operationId: listZones
       summary: The robots admitted to each zone, by motion mode
-      parameters: [{ name: site, in: path, required: true, schema: { type: string } }]
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: Zones in order of creation
@@ -44,7 +46,7 @@ paths:
     get:
       operationId: listFloors
       summary: The site's signed map
-      parameters: [{ name: site, in: path, required: true, schema: { type: string } }]
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: Floors in order of their map IDs
@@ -54,7 +56,7 @@ paths:
     get:
       operationId: listPositions
       summary: The robots' last positions and unmatched detections, as the gateways report them
-      parameters: [{ name: site, in: path, required: true, schema: { type: string } }]
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: Unverified reports. Gateways withhold them unless a quorum confirms the console's key.
@@ -65,6 +67,7 @@ paths:
       operationId: listRobots
       summary: Search robots
       parameters:
+        - $ref: "#/components/parameters/Cell"
         - { name: search, in: query, description: Part of the ID in any letter case, schema: { type: string } }
         - { name: site, in: query, schema: { type: string } }
         - { name: zone, in: query, description: Requires site, schema: { type: string } }
@@ -83,7 +86,7 @@ paths:
     get:
       operationId: getRobot
       summary: A robot's state, why it is slow, and its history
-      parameters: [{ $ref: "#/components/parameters/Id" }]
+      parameters: [{ $ref: "#/components/parameters/Id" }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: An unknown ID has the status unenrolled
@@ -93,7 +96,7 @@ paths:
     get:
       operationId: getRobotReport
       summary: What the gateways know about a robot. It needs no quorum, and is advisory.
-      parameters: [{ $ref: "#/components/parameters/Id" }]
+      parameters: [{ $ref: "#/components/parameters/Id" }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: From the latest poll
@@ -104,6 +107,7 @@ paths:
       operationId: listContacts
       summary: The robots that had a contact with this one. The list is advisory.
       parameters:
+        - $ref: "#/components/parameters/Cell"
         - { $ref: "#/components/parameters/Id" }
         - { name: since, in: query, schema: { type: string }, description: "An RFC 3339 time, a UTC date or an age such as 90m. The default is an hour before until." }
         - { name: until, in: query, schema: { type: string }, description: The default is now. }
@@ -116,6 +120,7 @@ paths:
     get:
       operationId: getOperator
       summary: The operator whose key the console uses
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: The operator
@@ -139,6 +144,7 @@ paths:
               properties:
                 selector: { $ref: "#/components/schemas/Selector" }
                 change: { $ref: "#/components/schemas/Change" }
+                cell: { type: string, description: Change only this cell. Otherwise a change that can add trust needs every cell or a site. }
                 block_unknown_ids: { type: boolean, description: Also revoke IDs that were never enrolled }
                 lift_all_revocations: { type: boolean, description: Reinstate even robots that several revocations cover }
                 replaces: { type: string, description: "The ID of a preview that must never be signed, even if this request fails. The status is 410 if it is already signed or has a successor." }
@@ -198,20 +204,22 @@ paths:
             schema: { type: object, required: [reason], properties: { reason: { type: string, minLength: 1 } } }
       responses:
         "200": { $ref: "#/components/responses/Operation", description: Every ID is applied and acknowledged }
-        "409": { $ref: "#/components/responses/Operation", description: "An ID was not applied or is no longer in force, or the decision was refused or is not sent again" }
-        "503": { $ref: "#/components/responses/Operation", description: The change was not sent }
+        "409": { $ref: "#/components/responses/Operation", description: "An ID was not applied or is no longer in force, the decision was refused or is not sent again, or a selector missed a cell" }
+        "503": { $ref: "#/components/responses/Operation", description: The change was not sent to every cell }
         "504": { $ref: "#/components/responses/Operation", description: The outcome is unknown. Poll the operation. }
         default: { $ref: "#/components/responses/Error" }
   /join-tokens:
     get:
       operationId: listJoinTokens
       summary: The join tokens of all sites
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
       responses:
-        "200": { description: Newest first, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/JoinToken" } } } } }
+        "200": { description: By cell and newest first, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/JoinToken" } } } } }
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createJoinToken
       summary: Register a join token
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
       requestBody:
         required: true
         content:
@@ -232,7 +240,7 @@ paths:
     post:
       operationId: listWaitingRobots
       summary: The robots that hold the token and wait for approval
-      parameters: [{ $ref: "#/components/parameters/Id" }]
+      parameters: [{ $ref: "#/components/parameters/Id" }, { $ref: "#/components/parameters/Cell" }]
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
       responses:
         "200": { description: Authentic requests in ID order, content: { application/json: { schema: { $ref: "#/components/schemas/WaitingList" } } } }
@@ -241,7 +249,7 @@ paths:
     post:
       operationId: approveRobots
       summary: Enrol the named waiting robots
-      parameters: [{ $ref: "#/components/parameters/Id" }]
+      parameters: [{ $ref: "#/components/parameters/Id" }, { $ref: "#/components/parameters/Cell" }]
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
       responses:
         "200": { description: Every enrolment is acknowledged, content: { application/json: { schema: { $ref: "#/components/schemas/Report" } } } }
@@ -252,7 +260,7 @@ paths:
     post:
       operationId: revokeJoinToken
       summary: Prevent further approvals with the token
-      parameters: [{ $ref: "#/components/parameters/Id" }]
+      parameters: [{ $ref: "#/components/parameters/Id" }, { $ref: "#/components/parameters/Cell" }]
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
       responses:
         "200": { description: The revoked token, content: { application/json: { schema: { $ref: "#/components/schemas/JoinToken" } } } }
@@ -262,6 +270,7 @@ paths:
       operationId: listDecisions
       summary: The audit log, newest first, with the first five entries of each decision
       parameters:
+        - $ref: "#/components/parameters/Cell"
         - $ref: "#/components/parameters/Robot"
         - $ref: "#/components/parameters/Operator"
         - $ref: "#/components/parameters/Reason"
@@ -278,8 +287,9 @@ paths:
   /decisions.csv:
     get:
       operationId: downloadDecisions
-      summary: All matching decisions, newest first, with one row for each entry
+      summary: All matching decisions, by cell and newest first, with one row for each entry
       parameters:
+        - $ref: "#/components/parameters/Cell"
         - $ref: "#/components/parameters/Robot"
         - $ref: "#/components/parameters/Operator"
         - $ref: "#/components/parameters/Reason"
@@ -294,7 +304,7 @@ paths:
     get:
       operationId: getDecision
       summary: The state and all entries of a decision
-      parameters: [{ name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Digest" } }]
+      parameters: [{ name: digest, in: path, required: true, schema: { $ref: "#/components/schemas/Digest" } }, { $ref: "#/components/parameters/Cell" }]
       responses:
         "200":
           description: An unknown digest has the state not_committed. Only the console that signed a decision knows it as not_sent or refused.
@@ -306,11 +316,14 @@ paths:
       summary: Committed decisions as server-sent events, in order and without gaps
       description: A shared console ends the stream after 30 s, so that its proxy checks the session again.
       parameters:
+        - $ref: "#/components/parameters/Cell"
         - { name: after, in: query, description: "Start after this event ID instead of now. 0 is the log's start. An ID of another cluster, or without one, gets 410", schema: { type: string } }
         - { name: Last-Event-ID, in: header, description: Overrides after and takes the same values, schema: { type: string } }
       responses:
         "200":
-          description: Each `decision` event has `SEQUENCE-CLUSTER` as ID and a Decision as data
+          description: >
+            Each `decision` event has a Decision as data. Its ID has `SEQUENCE-CLUSTER` for each cell, separated by commas, and a cell that it omits starts at 0.
+            A `cell` event has a cell's name and read_error when it stops or resumes answering.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
 
@@ -318,14 +331,15 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    Cell: { name: cell, in: query, description: "Only these cells, separated by commas", schema: { type: string } }
     Id: { name: id, in: path, required: true, schema: { type: string } }
     Robot: { name: robot, in: query, description: The robot of an entry in any letter case, schema: { type: string } }
     Operator: { name: operator, in: query, description: A signer or the signed-in person, schema: { type: string } }
     Reason: { name: reason, in: query, description: Part of the reason in any letter case, schema: { type: string } }
     Since: { name: since, in: query, description: "An RFC 3339 time, a UTC date, or an age such as 8h", schema: { type: string } }
     Until: { name: until, in: query, description: Inclusive and in the forms of since, schema: { type: string } }
-    After: { name: after, in: query, description: "Only higher sequences of this cluster's log. To follow the log across a recovery, use /events", schema: { type: integer, minimum: 0 } }
-    Before: { name: before, in: query, description: Only lower sequences, schema: { type: integer, minimum: 0 } }
+    After: { name: after, in: query, description: "Only higher sequences of this cluster's log. To follow the log across a recovery, use /events", schema: { $ref: "#/components/schemas/SequenceBounds" } }
+    Before: { name: before, in: query, description: Only lower sequences, schema: { $ref: "#/components/schemas/SequenceBounds" } }
     Limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 50 } }
   responses:
     Error:
@@ -337,6 +351,43 @@ components:
   schemas:
     Digest: { type: string, pattern: "^[0-9a-f]{64}$" }
     RobotId: { type: string, pattern: "^[A-Za-z0-9_.:-]{1,64}$" }
+    CellName: { type: string, description: Present if the configuration names cells }
+    SequenceBounds:
+      oneOf:
+        - { type: integer, minimum: 0, description: For a single cell }
+        - { type: string, description: "CELL:SEQUENCE for any number of cells, separated by commas" }
+    MissingCells:
+      type: array
+      items:
+        type: object
+        required: [cell, error, is_saved, is_refused]
+        properties:
+          cell: { type: string }
+          error: { type: string }
+          is_saved: { type: boolean, description: Whether the change is saved for the cell and sent when it answers }
+          is_refused: { type: boolean, description: Whether the cell refuses the key }
+    Cell:
+      type: object
+      description: Its fields mean the same as those of Overview and Health
+      required: [name, cluster_id, role, can_add_trust, can_remove_trust, is_key_refused, is_key_privileged, decision_count, read_error, sites_time_ms, replica_count, ready_count, quorum_size, has_quorum, is_health_unknown, tolerable_failure_count, data_loss]
+      properties:
+        name: { type: [string, "null"], description: Null for a single cluster }
+        cluster_id: { type: [string, "null"], description: Null if the cell's trust bundle cannot be read }
+        role: { type: [string, "null"], description: Null until it has been read }
+        can_add_trust: { type: boolean }
+        can_remove_trust: { type: boolean }
+        is_key_refused: { type: boolean }
+        is_key_privileged: { type: boolean, description: The key of a shared console can add trust here. The console does not use that. }
+        decision_count: { type: integer }
+        read_error: { type: [string, "null"] }
+        sites_time_ms: { type: [integer, "null"] }
+        replica_count: { type: integer }
+        ready_count: { type: integer }
+        quorum_size: { type: integer }
+        has_quorum: { type: boolean }
+        is_health_unknown: { type: boolean }
+        tolerable_failure_count: { type: integer }
+        data_loss: { type: [string, "null"] }
     Names: { type: array, items: { type: string } }
     Labels: { type: object, additionalProperties: { type: string } }
     RobotStatus: { enum: [unenrolled, active, revoked, retired] }
@@ -430,11 +481,22 @@ components:
     Operator:
       type: object
       required: [name, role, fingerprint, person]
-      properties: { person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
+      properties: { cells: { type: array, items: { type: object, required: [cell, name, role], properties: { cell: { type: string }, name: { type: string }, role: { type: string } } } }, unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that did not answer }, person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, cloned_robots, disks]
+      description: With several cells, health is that of the weakest, read_error and sites_time_ms are the worst, a permission holds in some cell, and disks has only the low ones.
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, cloned_robots, disks, cells, duplicate_count, duplicates, pending_operator_removals]
       properties:
+        cells: { type: array, items: { $ref: "#/components/schemas/Cell" } }
+        duplicate_count: { type: integer }
+        duplicates:
+          type: array
+          description: The first 100 IDs and keys that are active in one cell, and active or revoked in another
+          items:
+            type: object
+            required: [kind, value, robots, description]
+            properties: { kind: { enum: [id, key] }, value: { type: string }, robots: { type: array, items: { $ref: "#/components/schemas/Robot" } }, description: { type: string } }
+        pending_operator_removals: { $ref: "#/components/schemas/Names", description: The saved removals of operators that a cell has not acknowledged }
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }
         signer:
@@ -458,6 +520,7 @@ components:
             required: [replica_id, capacity_bytes, available_bytes, growth_bytes_per_day, used_percent, remaining_days, is_low, description]
             properties:
               replica_id: { type: integer }
+              cell: { $ref: "#/components/schemas/CellName" }
               capacity_bytes: { type: integer }
               available_bytes: { type: integer }
               growth_bytes_per_day: { type: integer }
@@ -468,7 +531,7 @@ components:
         pending_operations:
           type: array
           description: The changes that timed out and that the console keeps sending
-          items: { type: object, required: [id, robot_count], properties: { id: { type: string }, robot_count: { type: integer } } }
+          items: { type: object, required: [id, robot_count, cells], properties: { cells: { $ref: "#/components/schemas/Names" }, id: { type: string }, robot_count: { type: integer } } }
         unread_operations:
           type: array
           description: The resent changes that did not apply to every ID, until they are dismissed
@@ -479,6 +542,7 @@ components:
       type: object
       required: [id, name, zone_names, version, active_count, revoked_count, is_in_role, modes, gateways]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         is_in_role: { type: boolean, description: False once it is known that the key cannot change this site }
         id: { type: integer }
         name: { type: string }
@@ -539,6 +603,7 @@ components:
       type: object
       required: [id, status, version, site, zones, labels, key_hash]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         id: { $ref: "#/components/schemas/RobotId" }
         status: { $ref: "#/components/schemas/RobotStatus" }
         version: { type: integer }
@@ -550,6 +615,10 @@ components:
       type: object
       required: [robots, next_cursor, position, unknown_mode_count]
       properties:
+        cells:
+          type: array
+          description: Named cells are searched in the console's copies. With a read_error, a copy is out of date or missing.
+          items: { type: object, required: [name, sites_time_ms, read_error], properties: { name: { type: string }, sites_time_ms: { type: [integer, "null"] }, read_error: { type: [string, "null"] } } }
         unknown_mode_count: { type: integer, description: The robots that are left out only because their mode is unknown }
         position:
           type: [object, "null"]
@@ -567,6 +636,7 @@ components:
       type: object
       required: [since, until, contacts, statuses, sites, uncovered_robots, warnings]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         sites: { type: object, description: By the ID of each enrolled contact, additionalProperties: { type: string } }
         statuses: { type: object, description: By the ID of each contact, additionalProperties: { $ref: "#/components/schemas/RobotStatus" } }
         since: { type: string }
@@ -593,11 +663,12 @@ components:
     RobotReport:
       type: object
       required: [mode, report]
-      properties: { mode: { $ref: "#/components/schemas/Mode" }, report: { $ref: "#/components/schemas/StatusReport" } }
+      properties: { cell: { $ref: "#/components/schemas/CellName" }, mode: { $ref: "#/components/schemas/Mode" }, report: { $ref: "#/components/schemas/StatusReport" } }
     Explanation:
       type: object
       required: [robot, mode, report, findings, history]
       properties:
+        unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that did not answer and may have a robot with the same ID }
         report: { $ref: "#/components/schemas/StatusReport" }
         robot: { $ref: "#/components/schemas/Robot" }
         mode: { $ref: "#/components/schemas/Mode" }
@@ -625,6 +696,7 @@ components:
       type: object
       required: [id, site, zones, labels, expires_at, count, used_count, state]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         id: { type: string }
         site: { type: string }
         zones: { $ref: "#/components/schemas/Names" }
@@ -636,10 +708,11 @@ components:
     CreatedToken:
       type: object
       required: [id, token_file]
-      properties: { id: { type: string }, token_file: { type: string, description: The content of the file. It holds a secret. } }
+      properties: { cell: { $ref: "#/components/schemas/CellName" }, id: { type: string }, token_file: { type: string, description: The content of the file. It holds a secret. } }
     TokenRequest:
       type: object
       properties:
+        skip_unreachable_cells: { type: boolean, description: Approve although another cell cannot be asked for the IDs and keys }
         token_file: { type: string, description: The content of the file. Only the token's creator sees and approves robots without it. }
         reason: { type: string }
         robots:
@@ -659,6 +732,7 @@ components:
       type: object
       required: [token, robots, warnings]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         token: { $ref: "#/components/schemas/JoinToken" }
         robots: { type: array, items: { $ref: "#/components/schemas/WaitingRobot" } }
         warnings: { $ref: "#/components/schemas/Names" }
@@ -721,10 +795,13 @@ components:
     Operation:
       type: object
       required:
-        [id, state, is_resending, is_effective, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, skipped_titles, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
+        [id, cell, missing_cells, cell_progress, state, is_resending, is_effective, selector, change, robot_count, entry_count, unenrolled_count, is_verified, unverified_ids, unchanged_ids, skipped_titles, not_applied, still_revoked, corrected_ids, revocations, robots, digests, report, replaced_by]
       properties:
+        cell: { type: [string, "null"], description: The only cell that the change concerns }
+        missing_cells: { $ref: "#/components/schemas/MissingCells", description: The cells that did not answer the preview }
+        cell_progress: { type: object, description: The step that each named cell's decisions have reached, additionalProperties: { enum: [null, submitted, committed, acknowledged] } }
         id: { type: string }
-        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable] }
+        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable, incomplete] }
         replaced_by: { type: [string, "null"], description: "The ID of the edited preview, unless the edit failed or is in progress" }
         is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
         is_effective: { type: boolean, description: "The trust that the applied entries removed has ended, even if other IDs were rejected" }
@@ -736,7 +813,7 @@ components:
         is_verified: { type: boolean, description: Whether a quorum confirmed the selection }
         unchanged_ids: { $ref: "#/components/schemas/Names", description: "The robots that already have the requested zones, site or labels" }
         skipped_titles: { $ref: "#/components/schemas/Names", description: The rows above the header of a pasted table }
-        unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs unless is_verified }
+        unverified_ids: { $ref: "#/components/schemas/Names", description: The IDs that no answering cell has }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
         still_revoked: { $ref: "#/components/schemas/StillRevokedRobots" }
         corrected_ids: { $ref: "#/components/schemas/CorrectedIds" }
@@ -748,6 +825,8 @@ components:
       type: object
       required: [applied_count, rejected_count, unknown_count, not_sent_count, reinstated_count, still_revoked, not_applied, unchanged_ids, corrected_ids, effective_at, decisions, entries]
       properties:
+        missing_cells: { $ref: "#/components/schemas/MissingCells", description: Absent if there are none }
+        unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that an approval skipped }
         unchanged_ids: { $ref: "#/components/schemas/Names", description: The robots that were already as requested when their entry was applied }
         corrected_ids: { $ref: "#/components/schemas/CorrectedIds" }
         not_applied: { $ref: "#/components/schemas/UnappliedIds" }
@@ -766,6 +845,7 @@ components:
             required: [digest, sequence, error]
             properties:
               digest: { $ref: "#/components/schemas/Digest" }
+              cell: { $ref: "#/components/schemas/CellName" }
               sequence: { type: [integer, "null"] }
               error: { type: [string, "null"] }
               storage_error: { type: [string, "null"], description: Why the decision could not be kept on disk }
@@ -774,11 +854,12 @@ components:
           items:
             allOf:
               - $ref: "#/components/schemas/EntryResult"
-              - { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" } } }
+              - { type: object, required: [id], properties: { id: { $ref: "#/components/schemas/RobotId" }, cell: { $ref: "#/components/schemas/CellName" } } }
     Decision:
       type: object
       required: [sequence, digest, epoch, height, created_at, signed_at, author, person, approved_by, reason, result, entries]
       properties:
+        cell: { $ref: "#/components/schemas/CellName" }
         result: { enum: [applied, partly_applied, rejected], description: Of all entries }
         sequence: { type: integer }
         digest: { $ref: "#/components/schemas/Digest" }

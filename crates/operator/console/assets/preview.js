@@ -1,6 +1,7 @@
 // What an operator checks and corrects before signing.
 
 /** @import { Schemas } from "./api.js" */
+import { createCellLink, createCellWarnings } from "./cells.js";
 import {
   createAlert,
   createButton,
@@ -18,10 +19,11 @@ import { createStillRevokedTable, describeCorrections, UNAPPLIED_COLUMNS } from 
 /** @typedef {(id: string, replacements: string[]) => void} ReplaceId */
 
 /** @param {Schemas["Operation"]} operation */
-export function describeSelector({ selector }) {
+export function describeSelector({ selector, cell }) {
   if (!selector) return createElement("p", {}, "This change was signed earlier and kept on disk.");
   const conditions = Object.entries({
     column: selector.column,
+    cell,
     site: selector.site,
     zone: selector.zones?.join(" or "),
     labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
@@ -55,6 +57,7 @@ export function createFindings(operation, replaceId) {
     }),
   });
   return [
+    ...describeMissingCells(operation.missing_cells),
     operation.is_verified
       ? ""
       : createAlert(
@@ -69,6 +72,26 @@ export function createFindings(operation, replaceId) {
     ...(notApplied.length > 0
       ? [createAlert("error", `${formatCount(notApplied.length, "ID")} will not be applied.`), table]
       : []),
+  ];
+}
+
+/** @param {Schemas["MissingCells"]} cells */
+function describeMissingCells(cells) {
+  /** @type {(isMatch: (cell: Schemas["MissingCells"][number]) => boolean) => HTMLElement[]} */
+  const listLinks = (isMatch) => cells.filter(isMatch).map(({ cell }) => createCellLink(cell));
+  return [
+    ...createCellWarnings(
+      "These cells did not answer, and may have robots with these IDs. The revocation will be saved and sent when they return",
+      listLinks((cell) => cell.is_saved),
+    ),
+    ...createCellWarnings(
+      "These cells did not answer, so their robots are not selected and nothing will be sent to them",
+      listLinks((cell) => !cell.is_saved && !cell.is_refused),
+    ),
+    ...createCellWarnings(
+      "These cells refuse this console's key, so nothing changes in them",
+      listLinks((cell) => cell.is_refused),
+    ),
   ];
 }
 

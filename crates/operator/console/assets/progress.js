@@ -1,6 +1,7 @@
 // The progress and result of a submitted operation.
 
 /** @import { Schemas } from "./api.js" */
+import { createCellLink, formatCells } from "./cells.js";
 import {
   createAlert,
   createBadge,
@@ -52,7 +53,8 @@ export function describeCorrections(correctedIds) {
 export function createProgress(operation, isInForce, changedRobots) {
   const { state, change, report } = operation;
   const corrections = describeCorrections(report?.corrected_ids ?? []);
-  const isRevoked = operation.is_effective && isInForce && change?.action === "revoke";
+  const isRevoked =
+    operation.is_effective && isInForce && change?.action === "revoke" && !report?.missing_cells;
   if (report && !PROGRESS_STATES.includes(state)) {
     const rejections = report.entries
       .filter((entry) => entry.result === "rejected")
@@ -67,6 +69,7 @@ export function createProgress(operation, isInForce, changedRobots) {
       isRevoked
         ? createNote("No robot trusts the revoked robots any more. Revocation does not stop them.")
         : "",
+      createCellResultTable(operation),
       corrections,
       describeReversals(report.reversed_entries),
       createPagedTable([...report.not_applied, ...rejections], UNAPPLIED_COLUMNS),
@@ -80,12 +83,44 @@ export function createProgress(operation, isInForce, changedRobots) {
   );
   return [
     createRow(...badges),
-    state === "sending" ? createNote("Sending. The replicas have not confirmed the change yet.") : "",
+    state === "sending"
+      ? createNote(
+          `Sending. ${Object.values(operation.cell_progress).some(Boolean) ? "Some cells" : "The replicas"} have not confirmed the change yet.`,
+        )
+      : "",
     isRevoked ? createNote("No robot trusts these robots any more. Revocation does not stop them.") : "",
+    createCellResultTable(operation),
     corrections,
     describeReversals(report?.reversed_entries),
     ...(report ? describeLift(report, changedRobots) : []),
   ];
+}
+
+/** @param {Schemas["Operation"]} operation */
+function createCellResultTable({ cell_progress: steps, missing_cells: previewCells, report }) {
+  const missingCells = report ? (report.missing_cells ?? []) : previewCells.filter((cell) => !cell.is_saved);
+  const names = [...new Set([...Object.keys(steps), ...missingCells.map(({ cell }) => cell)])].sort();
+  if (names.length === 0) return "";
+  const rows = names.map((name) => {
+    const missingCell = missingCells.find(({ cell }) => cell === name);
+    const error =
+      missingCell?.error ?? report?.decisions.find(({ cell, error }) => cell === name && error)?.error;
+    const entries = report?.entries.filter(({ cell }) => cell === name);
+    const state = missingCell
+      ? missingCell.is_refused
+        ? "refused"
+        : "not reached"
+      : error
+        ? "failed"
+        : (steps[name] ?? (report ? "acknowledged" : "sending"));
+    return { name, state, error, appliedCount: entries && countRobots({ entries }, "applied") };
+  });
+  return createPagedTable(rows, {
+    Cell: ({ name }) => createCellLink(name),
+    State: ({ state, error }) => (error ? createBadge(state, "error") : createBadge(state)),
+    Applied: ({ appliedCount }) => appliedCount ?? null,
+    Cause: ({ error }) => error ?? null,
+  });
 }
 
 /** @param {string[]} [entries] */
@@ -131,19 +166,30 @@ function describeFailure({ state, is_resending: isResending }, report) {
     ? "This console sends it again until it is acknowledged."
     : "Make the change again later.";
   const applied = report.applied_count > 0 ? ` ${report.applied_count} entries are applied.` : "";
+  const missingCells = (report.missing_cells ?? []).map(({ cell }) => cell);
+  if (missingCells.length > 0 && ["not_sent", "outcome_unknown", "incomplete"].includes(state)) {
+    const omittedCells = (report.missing_cells ?? [])
+      .filter((cell) => !cell.is_saved)
+      .map(({ cell }) => cell);
+    const hasOmission =
+      isResending && omittedCells.some((name) => !report.decisions.some(({ cell }) => cell === name));
+    return `Not acknowledged by ${formatCells(missingCells)}, whose robots may be unchanged.${applied} ${nextStep}${hasOmission ? " It sends nothing to a cell that refuses its key or lacks a trust bundle." : ""}`;
+  }
+  // A change of several cells can have its cause in any decision.
+  const error = report.decisions.find((decision) => decision.error)?.error;
   switch (state) {
     case "not_sent":
       return `Not sent: no replica has the change.${applied} ${nextStep}`;
     case "outcome_unknown":
       return `The outcome is unknown: too few receipts have arrived.${applied} ${nextStep}`;
     case "needs_confirmation":
-      return `Not sent again: ${report.decisions[0]?.error}.${applied} Make the change again if it is still wanted.`;
+      return `Not sent again: ${error}.${applied} Make the change again if it is still wanted.`;
     case "discarded":
       return `Discarded: this console no longer sends the change. A replica that already has it can still commit it.${applied}`;
     case "other_cluster":
-      return `Not sent: ${report.decisions[0]?.error}.`;
+      return `Not sent: ${error}.`;
     case "unverifiable":
-      return `The change may have been undone: ${report.decisions[0]?.error}.`;
+      return `The change may have been undone: ${error}.`;
     case "refused":
       return `Refused: the replicas did not accept the change.${applied}`;
     default:
@@ -153,10 +199,10 @@ function describeFailure({ state, is_resending: isResending }, report) {
 
 /**
  * A robot has one entry for each revocation that is lifted from it.
- * @type {(report: Schemas["Report"], result: string) => number}
+ * @type {(report: Pick<Schemas["Report"], "entries">, result: string) => number}
  */
 const countRobots = ({ entries }, result) =>
-  new Set(entries.filter((entry) => entry.result === result).map(({ id }) => id)).size;
+  new Set(entries.filter((entry) => entry.result === result).map(({ id, cell }) => `${id} ${cell}`)).size;
 
 /** @param {string} message */
 const linkDecisions = (message) =>

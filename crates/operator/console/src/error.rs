@@ -6,10 +6,19 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use qlease_client::join::JoinError;
-use qlease_client::{ClientError, InputError};
-use qlease_config::ConfigError;
+use qlease_client::{ClientError, InputError, add_cell_prefix};
+use qlease_config::{CellName, ConfigError};
 
 const QUERY_ERROR_PREFIX: &str = "Failed to deserialize query string: ";
+/// The phrases of the client's errors that name an option of the command line.
+const OPTION_REPLACEMENTS: [(&str, &str); 3] = [
+    ("choose it with --cell", "choose one"),
+    ("choose one with --cell", "choose one cell"),
+    (
+        "name the robots' cell with --cell to enrol them regardless",
+        "skip the unreachable cells to enrol them regardless",
+    ),
+];
 
 /// Why the console could not start.
 #[derive(Debug, thiserror::Error)]
@@ -22,8 +31,8 @@ pub enum ConsoleError {
     },
     #[error("public URL is {0:?}, expected https://HOST or https://HOST:PORT without a path")]
     InvalidPublicUrl(String),
-    #[error("a shared console needs the key of a responder or viewer, but this key can add trust")]
-    PrivilegedKey,
+    #[error("{}", add_cell_prefix(.0.as_ref(), "a shared console needs the key of a responder or viewer, but this key can add trust"))]
+    PrivilegedKey(Option<CellName>),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -54,6 +63,8 @@ pub(crate) enum ApiError {
         "{0}; the ID is not of this cluster's log, so follow it with after=0 and no Last-Event-ID"
     )]
     UnknownEvent(String),
+    #[error("a shared console only revokes robots and removes their zones")]
+    SharedAddition,
     #[error("{0} does not exist")]
     NotFound(String),
     #[error("this route does not accept the request's method; see the Allow header")]
@@ -106,14 +117,22 @@ impl IntoResponse for ApiError {
             | Self::Client(ClientError::Input(_) | ClientError::InvalidDecision(_)) => {
                 (StatusCode::BAD_REQUEST, "invalid_request")
             }
-            Self::Client(ClientError::Rejected(_)) => (StatusCode::FORBIDDEN, "rejected"),
+            Self::SharedAddition => (StatusCode::FORBIDDEN, "rejected"),
+            Self::Client(error) if matches!(error.get_cause(), ClientError::Rejected(_)) => {
+                (StatusCode::FORBIDDEN, "rejected")
+            }
             Self::UnknownSites | Self::UnknownTokenOutcome { .. } | Self::Client(_) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
             }
         };
+        let message = (OPTION_REPLACEMENTS.iter())
+            .filter(|_| matches!(self, Self::Input(_) | Self::Client(_)))
+            .fold(self.to_string(), |text, (option, replacement)| {
+                text.replace(option, replacement)
+            });
         (
             status,
-            Json(serde_json::json!({ "code": code, "message": self.to_string() })),
+            Json(serde_json::json!({ "code": code, "message": message })),
         )
             .into_response()
     }

@@ -2,11 +2,14 @@
 //!
 //! The console runs on the operator's machine and signs with that operator's key, or is shared
 //! behind an authenticating proxy with a key that cannot add trust. It never runs on a replica,
-//! because a replica may be Byzantine. `assets/openapi.yaml` specifies the API.
+//! because a replica may be Byzantine. It covers all cells of the
+//! operator's configuration. `assets/openapi.yaml` specifies the API.
 
 mod access;
 mod api;
 mod assets;
+mod cell;
+mod duplicates;
 mod error;
 mod local_address;
 mod monitor;

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use qlease_client::{Client, ClusterHealth, DiskForecast, ModeCounts, ReportedMode, SiteStatus};
-use qlease_config::HostAddress;
+use qlease_client::{
+    Client, ClusterHealth, DiskForecast, ModeCounts, ReportedMode, RobotView, SiteStatus,
+};
 use qlease_core::RobotId;
 use qlease_registry::{RobotStatus, SiteSummary};
 use tokio::sync::watch;
@@ -53,8 +54,14 @@ impl Snapshot {
         })
     }
 
+    pub(crate) fn get_robot_mode(&self, robot: &RobotView) -> ReportedMode {
+        robot.site.as_ref().map_or(ReportedMode::Unknown, |site| {
+            self.get_mode(site, &robot.id, robot.status)
+        })
+    }
+
     /// Returns each active or revoked robot of `site` with its mode.
-    pub(crate) fn list_modes<'a>(
+    fn list_modes<'a>(
         &'a self,
         site: &'a SiteSummary,
     ) -> impl Iterator<Item = (&'a RobotId, ReportedMode)> {
@@ -85,12 +92,9 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub(crate) fn new(
-        client: &Client,
-        gateways: BTreeMap<String, Vec<HostAddress>>,
-        registry: watch::Receiver<RegistryCache>,
-    ) -> Self {
-        let gateways = gateways.into_keys().map(|site| (site, Default::default()));
+    pub(crate) fn new(client: &Client, registry: watch::Receiver<RegistryCache>) -> Self {
+        let sites = client.get_configured_gateways().keys();
+        let gateways = sites.map(|site| (site.clone(), Default::default()));
         Self {
             client: client.with_timeout(POLL_INTERVAL).with_status_lane(),
             gateways: gateways.collect(),

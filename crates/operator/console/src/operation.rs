@@ -6,13 +6,16 @@
 mod submission;
 mod table;
 
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use qlease_client::{
-    ChangePlan, ChangeReport, ChangeState, CorrectedId, RevocationSummary, RobotOperation,
-    RobotView, Selector, StillRevokedRobot, UnappliedCause, UnappliedId,
+    ChangeReport, ChangeState, CorrectedId, FleetChange, FleetPlan, MissingCell, Progress,
+    RevocationSummary, RobotOperation, RobotView, Selector, StillRevokedRobot, UnappliedCause,
+    UnappliedId,
 };
+use qlease_config::CellName;
 use qlease_core::RobotId;
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_registry::{DecisionDigest, RobotChange, RobotStatus};
@@ -58,10 +61,15 @@ pub(crate) struct Operation {
     #[serde(flatten)]
     pub(crate) preview: Arc<Preview>,
     pub(crate) digests: Vec<DecisionDigest>,
-    report: Option<Arc<ChangeReport>>,
+    /// The step that all decisions of each named cell have reached, or `None` before the first.
+    cell_progress: BTreeMap<CellName, Option<Progress>>,
+    /// Also has the decisions that a cell has dropped, because it lacks their robots.
+    #[serde(skip)]
+    signed_digests: BTreeSet<DecisionDigest>,
+    pub(crate) report: Option<Arc<ChangeReport>>,
     replaced_by: Option<String>,
     #[serde(skip)]
-    unsigned_plan: Option<Arc<ChangePlan>>,
+    unsigned_plan: Option<Arc<FleetPlan>>,
     /// Whether `submit` has answered with success. It then repeats that answer.
     #[serde(skip)]
     pub(crate) is_success_reported: bool,
@@ -73,6 +81,10 @@ pub(crate) struct Operation {
 #[derive(Debug, Default, Serialize)]
 pub(crate) struct Preview {
     selector: Option<Selector>,
+    /// The only cell that the change concerns, if the request named one.
+    pub(crate) cell: Option<CellName>,
+    /// The cells that did not answer the preview.
+    missing_cells: Vec<MissingCell>,
     change: Option<RobotOperation>,
     pub(crate) robot_count: usize,
     /// Includes the lifts from robots that another revocation keeps revoked.
@@ -91,18 +103,29 @@ pub(crate) struct Preview {
 }
 
 impl Preview {
-    fn from_changes<'a>(changes: impl Iterator<Item = &'a RobotChange> + Clone) -> Self {
+    fn from_changes<'a>(changes: impl Iterator<Item = &'a RobotChange>) -> Self {
+        let mut ids = Vec::from_iter(changes.map(|change| &change.robot_id));
+        let entry_count = ids.len();
+        // Each cell that did not answer has an entry for the same ID.
+        let mut seen_ids = HashSet::new();
+        ids.retain(|id| seen_ids.insert(*id));
         Self {
-            robot_count: changes.clone().count(),
-            entry_count: changes.clone().count(),
-            unverified_ids: changes.map(|change| change.robot_id.clone()).collect(),
+            robot_count: ids.len(),
+            entry_count,
+            unverified_ids: ids.into_iter().cloned().collect(),
             ..Self::default()
         }
     }
 }
 
 impl Operation {
-    pub(crate) fn from_plan(plan: ChangePlan, selector: Selector, change: RobotOperation) -> Self {
+    pub(crate) fn from_plan(
+        fleet_plan: FleetPlan,
+        selector: Selector,
+        cell: Option<CellName>,
+        change: RobotOperation,
+    ) -> Self {
+        let plan = &fleet_plan.preview;
         let blocked = plan
             .robots
             .iter()
@@ -116,6 +139,8 @@ impl Operation {
                 ids: Vec::new(),
                 ..selector
             }),
+            cell,
+            missing_cells: fleet_plan.missing_cells.clone(),
             change: Some(change),
             unenrolled_count: blocked.count() + unknown.count(),
             is_verified: plan.is_verified,
@@ -126,13 +151,16 @@ impl Operation {
             still_revoked: plan.still_revoked.clone(),
             corrected_ids: plan.corrected_ids.clone(),
             revocations: plan.revocations.clone(),
-            ..Preview::from_changes(plan.changes.iter())
+            ..Preview::from_changes(fleet_plan.iter_changes())
         };
         if plan.is_verified {
-            (preview.robot_count, preview.unverified_ids) = (plan.robots.len(), Vec::new());
+            preview
+                .unverified_ids
+                .clone_from(&fleet_plan.unverified_ids);
+            preview.robot_count = plan.robots.len() + preview.unverified_ids.len();
         }
         Self {
-            unsigned_plan: Some(Arc::new(plan)),
+            unsigned_plan: Some(Arc::new(fleet_plan)),
             ..Self::new(preview, OperationState::Previewed)
         }
     }
@@ -144,6 +172,16 @@ impl Operation {
             self.state,
             OperationState::Reported(ChangeState::NotSent | ChangeState::Refused)
         ) && decisions.any(|decision| decision.digest == digest && decision.sequence.is_none())
+    }
+
+    /// Lists the named cells that have not acknowledged their decisions.
+    pub(crate) fn list_pending_cells(&self) -> Vec<CellName> {
+        match &self.report {
+            Some(report) => {
+                Vec::from_iter(report.missing_cells.iter().map(|cell| cell.cell.clone()))
+            }
+            None => self.cell_progress.keys().cloned().collect(),
+        }
     }
 
     /// Describes the result, if the saved change only waits for an operator to see that.
@@ -178,6 +216,16 @@ impl Operation {
         }
     }
 
+    /// Verifying the IDs of a revocation can add decisions, and a cell can drop its own.
+    fn set_decisions(&mut self, change: &FleetChange) {
+        self.digests = change.compute_digests();
+        self.signed_digests.extend(&self.digests);
+        let cells = (change.iter_decisions()).filter_map(|(client, _)| client.get_cell_name());
+        let previous = std::mem::take(&mut self.cell_progress);
+        (self.cell_progress)
+            .extend(cells.map(|cell| (cell.clone(), previous.get(cell).copied().flatten())));
+    }
+
     fn new(preview: Preview, state: OperationState) -> Self {
         Self {
             id: hex::encode(generate_random_bytes::<16>()),
@@ -187,6 +235,8 @@ impl Operation {
             is_success_reported: false,
             preview: Arc::new(preview),
             digests: Vec::new(),
+            cell_progress: BTreeMap::new(),
+            signed_digests: BTreeSet::new(),
             report: None,
             replaced_by: None,
             unsigned_plan: None,

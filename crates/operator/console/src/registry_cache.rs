@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_client::{Client, ClientError};
+use qlease_client::{Client, ClientError, SiteDirectory};
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
@@ -29,6 +29,7 @@ pub(crate) struct RegistryCache {
     /// Why the latest refresh failed.
     pub(crate) read_error: Option<String>,
     pub(crate) sites: Arc<[SiteSummary]>,
+    pub(crate) site_directory: Arc<SiteDirectory>,
     pub(crate) gateway_directory: Arc<GatewayDirectory>,
     members: Arc<MemberTable>,
     /// The content reflects at least the decisions up to this audit log sequence.
@@ -72,6 +73,7 @@ impl RegistryCache {
                 ),
             };
             add_members(&mut members, records);
+            self.site_directory = client.create_site_directory(sites.clone()).into();
             (self.sites, self.members) = (sites.into(), members.into());
             self.gateway_directory = gateway_directory.into();
         }

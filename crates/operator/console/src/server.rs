@@ -1,23 +1,23 @@
 //! Starts the console's tasks and serves HTTP.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use axum::Router;
 use axum::middleware::{from_fn, from_fn_with_state, map_response};
 use axum::routing::get;
-use qlease_client::{Client, ClientOptions};
-use qlease_config::{HostAddress, OperatorConfig};
+use futures::future::join_all;
+use qlease_client::{ClientOptions, Fleet};
+use qlease_config::FleetConfig;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::access::{add_security_headers, require_local_origin, require_token};
 use crate::api::{ApiState, create_api_router};
 use crate::assets::get_asset;
-use crate::monitor::{Monitor, POLL_INTERVAL, poll_disks, poll_feed_warnings};
+use crate::cell::Cell;
+use crate::duplicates::watch_duplicates;
 use crate::operation::{OperationTable, resend_kept_changes};
 use crate::proxy::require_person;
-use crate::registry_cache::{RegistryCache, follow_registry};
 use crate::sessions::SessionTable;
 use crate::{AccessToken, ConsoleError, LocalAddress, ProxyOptions};
 
@@ -32,40 +32,33 @@ pub struct Console {
 impl Console {
     /// Serves on loopback at `port`, or at a free port if `port` is 0.
     pub async fn start(
-        config: &OperatorConfig,
+        config: &FleetConfig,
         port: u16,
         token: AccessToken,
     ) -> Result<Self, ConsoleError> {
-        let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
-        Self::start_with_client(
-            client,
-            config.gateways.clone(),
-            LocalAddress::Port(port),
-            token,
-            None,
-        )
-        .await
+        let fleet = Fleet::connect(config, &[], ClientOptions::from_config_for_removals)?;
+        Self::start_with_fleet(fleet, LocalAddress::Port(port), token, None).await
     }
 
-    /// Serves only the proxy, which presents `token`. Fails unless a quorum confirms that
-    /// the key cannot add trust.
+    /// Serves only the proxy, which presents `token`. Fails unless a quorum of one cell confirms that
+    /// the key cannot add trust, and no cell that answers with it says otherwise.
     pub async fn start_shared(
-        config: &OperatorConfig,
+        config: &FleetConfig,
         address: LocalAddress,
         token: AccessToken,
         proxy: ProxyOptions,
     ) -> Result<Self, ConsoleError> {
-        let client = Client::connect(ClientOptions::from_config_for_removals(config)?)?;
-        if client.get_role().await?.can_add_trust() {
-            return Err(ConsoleError::PrivilegedKey);
+        let fleet = Fleet::connect(config, &[], ClientOptions::from_config_for_removals)?;
+        let roles = (fleet.find_in_cells(async |cell| cell.get_role().await.map(Some))).await?;
+        if let Some((cell, _)) = roles.values.iter().find(|(_, role)| role.can_add_trust()) {
+            return Err(ConsoleError::PrivilegedKey(cell.get_cell_name().cloned()));
         }
-        Self::start_with_client(client, config.gateways.clone(), address, token, Some(proxy)).await
+        Self::start_with_fleet(fleet, address, token, Some(proxy)).await
     }
 
-    /// Serves with `client`, whatever its role, and only the proxy if there is one.
-    pub async fn start_with_client(
-        client: Client,
-        gateways: BTreeMap<String, Vec<HostAddress>>,
+    /// Serves with `fleet`, whatever its roles, and only the proxy if there is one.
+    pub async fn start_with_fleet(
+        fleet: Fleet,
         mut address: LocalAddress,
         token: AccessToken,
         proxy: Option<ProxyOptions>,
@@ -75,37 +68,35 @@ impl Console {
             cause,
         })?;
         let mut tasks = JoinSet::new();
-        tasks.spawn(prefetch_role(client.clone()));
-        let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
-        tasks.spawn(follow_registry(client.clone(), registry_sender));
-        // After a timeout, the sites are unknown until the first read ends.
-        let _ = tokio::time::timeout(POLL_INTERVAL, registry.changed()).await;
-        let mut monitor = Monitor::new(&client, gateways, registry.clone());
-        let (snapshot_sender, snapshots) =
-            watch::channel(monitor.take_snapshot(VecDeque::new()).await);
         let operations = Arc::new(OperationTable::default());
         let (error_sender, pending_errors) = watch::channel(Vec::new());
         tasks.spawn(resend_kept_changes(
-            client.clone(),
+            fleet.clone(),
             operations.clone(),
             error_sender,
         ));
-        let (warning_sender, feed_warnings) = watch::channel(Vec::new());
-        tasks.spawn(poll_feed_warnings(client.clone(), warning_sender));
-        let (disk_sender, disks) = watch::channel(Vec::new());
-        tasks.spawn(poll_disks(client.clone(), disk_sender));
+        let (removal_sender, pending_operator_removals) = watch::channel(Vec::new());
+        let removal_fleet = fleet.clone();
+        tasks.spawn(async move {
+            match removal_fleet
+                .deliver_operator_removals(&removal_sender)
+                .await {}
+        });
+        let cells = join_all(fleet.get_cells().iter().cloned().map(Cell::start_polling)).await;
+        let (duplicate_sender, duplicates) = watch::channel(Arc::default());
+        if cells.len() > 1 {
+            tasks.spawn(watch_duplicates(cells.clone(), duplicate_sender));
+        }
         let state = Arc::new(ApiState {
-            client,
-            snapshots,
-            registry,
+            fleet,
+            cells,
+            is_shared: proxy.is_some(),
             operations,
             pending_errors,
-            feed_warnings,
-            disks,
-            positions: Default::default(),
+            pending_operator_removals,
+            duplicates,
         });
         let router = create_router(state, token.clone(), proxy);
-        tasks.spawn(monitor.poll_cluster(snapshot_sender));
         tasks.spawn(listener.serve_http(router));
         Ok(Self {
             address,
@@ -145,11 +136,4 @@ fn create_router(state: Arc<ApiState>, token: AccessToken, proxy: Option<ProxyOp
             .layer(from_fn(require_local_origin)),
     };
     router.layer(map_response(add_security_headers))
-}
-
-/// Once the client knows its role, the preview of a revocation names the robots that it excludes.
-async fn prefetch_role(client: Client) {
-    while client.get_role().await.is_err() {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
 }

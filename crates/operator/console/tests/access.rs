@@ -36,7 +36,7 @@ impl TestConsole {
         };
         write_trust_bundle(&config.trust_bundle_file, &TestCluster::new(1).bundle).unwrap();
         write_signing_key(&config.key_file, &create_key(1)).unwrap();
-        let console = Console::start(&config, 0, AccessToken::generate())
+        let console = Console::start(&config.into(), 0, AccessToken::generate())
             .await
             .unwrap();
         Self {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use qlease_config::OperatorConfig;
+use qlease_config::FleetConfig;
 use qlease_console::{AccessToken, Console, LocalAddress, ProxyOptions, PublicOrigin};
 use qlease_monitoring::listen_for_shutdown;
 
@@ -47,7 +47,7 @@ pub struct ConsoleArguments {
 #[tokio::main(worker_threads = 4)]
 pub async fn run_command(arguments: &ConsoleArguments) -> anyhow::Result<()> {
     let shutdown = listen_for_shutdown()?;
-    let config = OperatorConfig::load(&arguments.config)?;
+    let config = FleetConfig::load(&arguments.config)?;
     let token = match &arguments.token_file {
         Some(path) => AccessToken::load_or_create(path)?,
         None => AccessToken::generate(),

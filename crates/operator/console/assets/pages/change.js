@@ -3,6 +3,7 @@
 /** @import { PageFactory } from "../app.js" */
 /** @import { Draft } from "../draft.js" */
 import { AmbiguousListError, getOverview, NotFoundError } from "../api.js";
+import { createCellFields } from "../cells.js";
 import { createListChoice } from "../choice.js";
 import { createElement, createNote } from "../dom.js";
 import {
@@ -106,6 +107,7 @@ export const createChangePage = (route) => ({
         }),
       ),
       ...createSelectorFields(sites, parameters),
+      ...createCellFields(overview, parameters),
     ];
     const choice = createElement("div", {});
     /** @param {Draft} draft */

@@ -4,6 +4,7 @@
 /** @import { PageFactory } from "../app.js" */
 import { listUntrustedLinks } from "../advice.js";
 import { callApi, formatQuery, getOverview } from "../api.js";
+import { addCell } from "../cells.js";
 import {
   createAlert,
   createBadge,
@@ -37,7 +38,7 @@ export const createContactPage = ({ key: id, parameters }) => ({
       createPeriodFields(parameters),
       createElement("button", {}, "Search"),
       (values) => {
-        const route = `#/contacts/${encodeURIComponent(id)}?${formatQuery(parsePeriod(values))}`;
+        const route = `#/contacts/${encodeURIComponent(id)}?${formatQuery({ ...parsePeriod(values), cell: parameters.cell ?? "" })}`;
         if (route === location.hash) return loadResult();
         location.hash = route;
       },
@@ -56,7 +57,7 @@ function createResultSection(id, exposure, overview) {
   const { since, until, contacts, statuses, sites, uncovered_robots: uncoveredRobots, warnings } = exposure;
   /** @type {Record<string, (contact: (typeof contacts)[number]) => Node | string>} */
   const columns = {
-    Robot: (contact) => createLink(`robots/${contact.id}`, contact.id),
+    Robot: (contact) => createLink(addCell(`robots/${contact.id}`, exposure.cell), contact.id),
     Status: (contact) => createBadge(statuses[contact.id]),
     From: (contact) => createTime(contact.first_at),
     To: (contact) => createTime(contact.last_at),
@@ -65,7 +66,8 @@ function createResultSection(id, exposure, overview) {
   const selection = loadSelection();
   /** @param {{ id: string }} contact */
   const canRevoke = (contact) =>
-    Object.hasOwn(sites, contact.id) && getPermissions(overview, sites[contact.id]).canRemoveTrust;
+    Object.hasOwn(sites, contact.id) &&
+    getPermissions(overview, sites[contact.id], exposure.cell).canRemoveTrust;
   const refusedSites = new Set(
     contacts
       .filter((contact) => !canRevoke(contact))
@@ -84,10 +86,16 @@ function createResultSection(id, exposure, overview) {
   return createSection(
     `${formatCount(contacts.length, "robot")} had a contact`,
     ...warnings.map((warning) => createAlert("warning", warning)),
-    createElement("p", {}, ...localizeTimes(`From ${since} to ${until}. The list is advisory.`)),
+    createElement(
+      "p",
+      {},
+      ...localizeTimes(
+        `From ${since} to ${until}${exposure.cell ? `, in cell ${exposure.cell}` : ""}. The list is advisory.`,
+      ),
+    ),
     untrustedLinks.length > 0 ? createAlert("warning", "Not trusted now", ...joinLinks(untrustedLinks)) : "",
     ...[...refusedSites].map((site) =>
-      createPermissionNote(overview, { removal: `revoke robots of ${site}` }, site),
+      createPermissionNote(overview, { removal: `revoke robots of ${site}` }, site, exposure.cell),
     ),
     contacts.length > 0 ? table : createNote("No contact was reported."),
     ...createIdField(

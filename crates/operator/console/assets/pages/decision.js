@@ -3,6 +3,7 @@
 /** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
 import { callApi, getOverview } from "../api.js";
+import { addCell } from "../cells.js";
 import {
   createAlert,
   createBadge,
@@ -22,11 +23,11 @@ import { describeUndoneIds } from "../progress.js";
 import { formatAuthor } from "./audit.js";
 
 /** @type {PageFactory} */
-export const createDecisionPage = ({ key: digest }) => ({
+export const createDecisionPage = ({ key: digest, parameters }) => ({
   title: `Decision ${digest.slice(0, 12)}`,
   async loadContent() {
     /** @type {Schemas["DecisionStatus"]} */
-    const status = await callApi(`/decisions/${encodeURIComponent(digest)}`);
+    const status = await callApi(addCell(`/decisions/${encodeURIComponent(digest)}`, parameters.cell));
     const { decision, undone = [] } = status;
     if (!decision) return describeStatus(status);
     const table = createPagedTable(decision.entries, {
@@ -43,7 +44,7 @@ export const createDecisionPage = ({ key: digest }) => ({
         createElement(
           "p",
           { className: "note" },
-          `By ${formatAuthor(decision)} at `,
+          `By ${formatAuthor(decision)}${decision.cell ? ` in cell ${decision.cell}` : ""} at `,
           createTime(decision.created_at),
         ),
         createNote(`Digest ${decision.digest}`),
@@ -68,16 +69,19 @@ export function describeStatus({ state, results, message, undone = [] }) {
  * @param {Schemas["Decision"]} decision
  * @param {Schemas["UnappliedIds"]} undone
  */
-async function createLiftControl({ digest, entries }, undone) {
+async function createLiftControl({ digest, entries, cell }, undone) {
   const undoneIds = new Set(undone.map(({ id }) => id));
   const isInForce = entries.some(
     ({ action, result, target }) =>
       ["revoke", "block"].includes(action) && result === "applied" && !undoneIds.has(target),
   );
   if (!isInForce) return "";
-  const previewLift = () => openPreview({ action: "reinstate", revoked_by: digest });
+  const overview = await getOverview();
+  // A lift covers the decisions of the same change in all cells, which must all answer for that.
+  const scope = cell && overview.read_error ? cell : "";
+  const previewLift = () => openPreview({ action: "reinstate", revoked_by: digest, cell: scope });
   return (
-    createPermissionNote(await getOverview(), { addition: "lift the revocation" }) ||
+    createPermissionNote(overview, { addition: "lift the revocation" }, null, cell) ||
     createRow(createForm([], createElement("button", {}, "Lift this revocation…"), previewLift))
   );
 }

@@ -4,6 +4,7 @@
 /** @import { PageFactory } from "../app.js" */
 /** @import { Marker } from "../floor-canvas.js" */
 import { callApi, getOverview } from "../api.js";
+import { addCell, findSite } from "../cells.js";
 import {
   createAlert,
   createButton,
@@ -26,7 +27,7 @@ import { updateChildren } from "../update.js";
 const GATEWAY_TIMEOUT_MS = 3500;
 
 /** @type {PageFactory} Without a key, the page shows the first site. */
-export function createFloorPage({ key }) {
+export function createFloorPage({ key, parameters }) {
   /** @type {FloorPlan} */
   let plan;
   return {
@@ -37,7 +38,7 @@ export function createFloorPage({ key }) {
       const overview = await getOverview();
       const site = key || overview.sites[0]?.name;
       if (!site) throw new Error(overview.read_error ?? "There are no sites.");
-      plan = new FloorPlan(site, overview);
+      plan = new FloorPlan(site, parameters.cell ?? findSite(overview, site)?.cell, overview);
       return plan.element;
     },
     loadContent: () => plan.loadPositions(),
@@ -61,21 +62,27 @@ class FloorPlan {
   /** @type {Schemas["Positions"]} */
   #positions = { groups: [], unmatched: [], unlocated_count: 0, warnings: [] };
   #site;
+  #cell;
 
   /**
    * @param {string} site
+   * @param {string | undefined} cell
    * @param {Schemas["Overview"]} overview
    */
-  constructor(site, overview) {
+  constructor(site, cell, overview) {
     this.#site = site;
+    this.#cell = cell;
     const canvas = this.#canvas;
     const siteSelect = createSelect(
       "site",
-      overview.sites.map(({ name }) => [name, name]),
-      site,
+      overview.sites.map(({ name, cell }) => [
+        addCell(encodeURIComponent(name), cell),
+        cell ? `${name} (cell ${cell})` : name,
+      ]),
+      addCell(encodeURIComponent(site), cell),
     );
     siteSelect.addEventListener("change", () => {
-      location.hash = `#/floor/${encodeURIComponent(siteSelect.value)}`;
+      location.hash = `#/floor/${siteSelect.value}`;
     });
     this.#floorSelect.addEventListener("change", () => {
       canvas.resetView();
@@ -89,11 +96,11 @@ class FloorPlan {
       createButton("Fit", () => canvas.resetView()),
       createButton("Select all in view", () => canvas.selectVisibleRobots()),
       createButton("Select none", () => this.#selectRobots([...this.#selectedIds], false)),
-      getPermissions(overview, site).canRemoveTrust
+      getPermissions(overview, site, cell).canRemoveTrust
         ? createForm([], this.#revokeButton, () =>
             openPreview({ action: "revoke", ...formatLiteralIds([...this.#selectedIds]) }),
           )
-        : createPermissionNote(overview, { removal: `revoke robots of ${site}` }, site),
+        : createPermissionNote(overview, { removal: `revoke robots of ${site}` }, site, cell),
     );
     const idForm = createForm(
       [createField("Robot ID", createNameInput("id", {}))],
@@ -122,12 +129,12 @@ class FloorPlan {
   /** Redraws the plan, and returns the content below it. */
   async loadPositions() {
     const path = `/sites/${encodeURIComponent(this.#site)}`;
-    const overview = await getOverview();
+    const overview = await getOverview(this.#cell);
     const version = overview.sites.find(({ name }) => name === this.#site)?.version;
     const warnings = overview.read_error ? ["No quorum confirms the zones and who is revoked."] : [];
     if (version !== this.#mapVersion && !overview.read_error)
-      [this.#floors, this.#mapVersion] = [await callApi(`${path}/floors`), version];
-    this.#positions = await callApi(`${path}/positions`);
+      [this.#floors, this.#mapVersion] = [await callApi(addCell(`${path}/floors`, this.#cell)), version];
+    this.#positions = await callApi(addCell(`${path}/positions`, this.#cell));
     warnings.push(...this.#positions.warnings.map((warning) => `The plan may be incomplete: ${warning}.`));
     updateChildren(
       this.#alerts,

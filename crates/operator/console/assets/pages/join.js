@@ -5,6 +5,15 @@
 import { callApi, getOverview } from "../api.js";
 import { ApprovalLog } from "../approval.js";
 import {
+  addCell,
+  createCellColumn,
+  createCellWarnings,
+  createDatedCellLink,
+  getCellState,
+  joinCellNames,
+  splitCells,
+} from "../cells.js";
+import {
   createAlert,
   createBadge,
   createButton,
@@ -37,23 +46,30 @@ export const createTokenListPage = () => ({
     const overview = await getOverview();
     return (
       createPermissionNote(overview, { addition: "create join tokens or approve robots" }) ||
-      createTokenForm(overview.sites.filter((site) => site.is_in_role))
+      createTokenForm(
+        overview.sites.filter((site) => site.is_in_role && getCellState(overview, site.cell).can_add_trust),
+      )
     );
   },
   async loadContent() {
+    const { answering, silent } = splitCells(await getOverview());
     /** @type {Schemas["JoinToken"][]} */
-    const tokens = await callApi("/join-tokens");
+    const tokens = await callApi(addCell("/join-tokens", joinCellNames(answering)));
     // The oldest is first, so that a new token moves no link.
     const offers = tokens.map(createDownloadOffer).filter(Boolean).reverse();
     return [
       createElement("div", { role: "status" }, ...offers),
-      createSection("Join tokens", createTokenTable(tokens)),
+      createSection(
+        "Join tokens",
+        ...createCellWarnings("The tokens of these cells are not listed", silent.map(createDatedCellLink)),
+        createTokenTable(tokens),
+      ),
     ];
   },
 });
 
 /** @type {PageFactory} */
-export const createTokenPage = ({ key }) => new TokenPage(key);
+export const createTokenPage = ({ key, parameters }) => new TokenPage(key, parameters.cell);
 
 class TokenPage {
   /** @type {number | undefined} */
@@ -65,29 +81,52 @@ class TokenPage {
     { hidden: true },
     createField("Token file, if another operator created this token", this.fileInput),
   );
+  skipInput = createElement("input", { type: "checkbox" });
+  skipField = createElement(
+    "section",
+    { hidden: true },
+    createElement(
+      "label",
+      { className: "row" },
+      this.skipInput,
+      "Approve although a cell does not answer. A robot may be active or revoked there.",
+    ),
+  );
   approvals = new ApprovalLog();
   selection = new SelectionState();
 
-  /** @param {string} id */
-  constructor(id) {
+  /**
+   * @param {string} id
+   * @param {string | undefined} cell
+   */
+  constructor(id, cell) {
     this.id = id;
+    this.cell = cell;
     this.title = `Join token ${id}`;
     this.fileInput.addEventListener("change", requestRefresh);
   }
 
-  loadControls = async () => createElement("div", {}, this.fileField, this.approvals.element);
+  loadControls = async () => createElement("div", {}, this.fileField, this.skipField, this.approvals.element);
 
   async loadContent() {
     await this.approvals.resolveOutcomes();
     /** @type {[Schemas["Overview"], Schemas["JoinToken"][]]} */
-    const [overview, tokens] = await Promise.all([getOverview(), callApi("/join-tokens")]);
+    const [overview, tokens] = await Promise.all([
+      getOverview(),
+      callApi(addCell("/join-tokens", this.cell)),
+    ]);
     const token = tokens.find(({ id }) => id === this.id);
     if (!token) throw new Error("No join token has this ID.");
     const permissionNote = createPermissionNote(
       overview,
       { addition: "approve robots or revoke this token" },
       token.site,
+      token.cell,
     );
+    this.skipField.hidden =
+      Boolean(permissionNote) ||
+      !overview.cells.some(({ name, read_error: error }) => error && name && name !== token.cell);
+    if (this.skipField.hidden) this.skipInput.checked = false;
     const summary = createSection(
       "Terms",
       createTokenTable([token]),
@@ -113,14 +152,20 @@ class TokenPage {
   readFile = async () => this.fileInput.files?.[0]?.text();
 
   /** @type {<T>(action: string, body: object) => Promise<T>} */
-  callTokenApi = (action, body) => callApi(`/join-tokens/${encodeURIComponent(this.id)}/${action}`, body);
+  callTokenApi = (action, body) =>
+    callApi(addCell(`/join-tokens/${encodeURIComponent(this.id)}/${action}`, this.cell), body);
 
   /** @param {Schemas["WaitingRobot"][]} selection */
   approveRobots = (selection) => {
     const robots = selection.map(({ id, key_hash }) => ({ id, key_hash }));
     return this.approvals.approveRobots(
       robots.map(({ id }) => id),
-      async () => this.callTokenApi("approve", { robots, token_file: await this.readFile() }),
+      async () =>
+        this.callTokenApi("approve", {
+          robots,
+          token_file: await this.readFile(),
+          skip_unreachable_cells: this.skipInput.checked,
+        }),
     );
   };
 
@@ -182,13 +227,16 @@ function createTokenForm(sites) {
   ];
   const form = createForm(fields, createElement("button", {}, "Create token"), async (values) => {
     /** @type {Schemas["CreatedToken"]} */
-    const { id, token_file: text } = await callApi("/join-tokens", {
-      site: values.site,
-      zones: [...zoneSelect.selectedOptions].map((option) => option.value),
-      labels: values.labels,
-      count: Number(values.count),
-      lifetime_s: Number(values.days) * SECONDS_PER_DAY,
-    });
+    const { id, token_file: text } = await callApi(
+      addCell("/join-tokens", sites[siteSelect.selectedIndex]?.cell),
+      {
+        site: values.site,
+        zones: [...zoneSelect.selectedOptions].map((option) => option.value),
+        labels: values.labels,
+        count: Number(values.count),
+        lifetime_s: Number(values.days) * SECONDS_PER_DAY,
+      },
+    );
     sessionStorage.setItem(`join-token/${id}`, text);
     requestRefresh();
   });
@@ -200,8 +248,9 @@ const createTokenTable = (tokens) =>
   createTable(
     tokens,
     {
-      Token: ({ id }) => createLink(`join/${id}`, id),
+      Token: ({ id, cell }) => createLink(addCell(`join/${id}`, cell), id),
       State: ({ state }) => createBadge(state, state === "usable" ? "success" : "neutral"),
+      ...createCellColumn(tokens),
       Site: (token) => token.site,
       Zones: (token) => token.zones.join(", ") || null,
       Labels: (token) =>

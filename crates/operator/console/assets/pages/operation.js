@@ -4,6 +4,7 @@
 /** @import { PageFactory } from "../app.js" */
 /** @import { ReplaceId } from "../preview.js" */
 import { callApi, NotFoundError } from "../api.js";
+import { addCell } from "../cells.js";
 import {
   createAlert,
   createBadge,
@@ -36,7 +37,7 @@ import {
 import { createProgress, describeUndoneIds } from "../progress.js";
 import { ACTION_NAMES } from "./change.js";
 import { describeStatus } from "./decision.js";
-import { ROBOT_COLUMNS } from "./robots.js";
+import { createRobotColumns } from "./robots.js";
 
 /** A correction moves other rows under the pointer, so it disables the buttons for the length of a double tap. */
 const CORRECTION_DURATION_MIN_MS = 500;
@@ -61,8 +62,8 @@ class OperationPage {
   correctionError = null;
   /** @type {{ id: string, robots: Schemas["Robot"][], revocations: Schemas["Revocations"] | null } | undefined} */
   selection;
-  /** @type {string[]} The decisions of a change that is applied, and that a later decision can undo. */
-  appliedDigests = [];
+  /** @type {Schemas["Report"]["decisions"]} Those of a change that is applied, which a later decision can undo. */
+  appliedDecisions = [];
   /** @type {Schemas["UnappliedIds"] | null} Null unless the last read of the robots' state succeeded. */
   undoneIds = null;
   /** @type {Schemas["Report"] | null} */
@@ -89,11 +90,12 @@ class OperationPage {
   /** Reads the present state of the operation's decisions, which needs a quorum. */
   loadFooter = async () => {
     if (this.isForgotten) return Promise.all(readDigests(this.id).map(createDecisionSection));
-    const digests = this.appliedDigests;
+    const decisions = this.appliedDecisions;
     try {
       const undoneIds = [];
-      for (const digest of digests) undoneIds.push(...((await loadStatus(digest)).undone ?? []));
-      this.undoneIds = digests.length > 0 ? undoneIds : null;
+      for (const { digest, cell } of decisions)
+        undoneIds.push(...((await loadStatus(digest, cell)).undone ?? []));
+      this.undoneIds = decisions.length > 0 ? undoneIds : null;
       await this.loadChangedRobots();
     } catch (error) {
       this.undoneIds = null;
@@ -127,14 +129,21 @@ class OperationPage {
     if (operation.state === "replaced")
       return operation.replaced_by ? createReplacementNotice(id) : this.createFailedEditNotice();
     if (digests.length > 0) saveDigests(id, digests);
-    [this.report, this.appliedDigests] = [report, report?.applied_count ? digests : []];
+    this.report = report;
+    this.appliedDecisions = report?.applied_count
+      ? report.decisions.filter(({ cell, sequence }) => !cell || sequence !== null)
+      : [];
     const isPreview = operation.state === "previewed";
     const replaceId = isPreview && this.draft ? this.replaceId : null;
     const actionName = change ? (ACTION_NAMES[change.action] ?? change.action) : "Remove trust from";
     const summary = `${actionName} ${formatCount(operation.robot_count, "robot")}`;
-    const links = digests.map((digest) =>
-      createButtonLink(`decisions/${digest}`, `Decision ${digest.slice(0, 12)}`),
-    );
+    const links = digests.map((digest) => {
+      const cell = report?.decisions.find((decision) => decision.digest === digest)?.cell;
+      return createButtonLink(
+        addCell(`decisions/${digest}`, cell),
+        `Decision ${digest.slice(0, 12)}${cell ? ` in ${cell}` : ""}`,
+      );
+    });
     const body = isPreview
       ? [...createFindings(operation, replaceId), ...this.createControls(operation, summary)]
       : [
@@ -144,21 +153,25 @@ class OperationPage {
           createRow(...links),
         ];
     const unchangedIds = new Set(isPreview ? operation.unchanged_ids : []);
-    const table = operation.is_verified
-      ? createPagedTable(
-          robots,
-          {
-            ...ROBOT_COLUMNS,
-            Zones: (robot) => robot.zones.join(", ") || null,
-            ...(unchangedIds.size > 0 && {
-              Effect: ({ id }) =>
-                unchangedIds.has(id) ? createBadge("unchanged", "warning") : createBadge("changes"),
-            }),
-            ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
-          },
-          this.tablePosition,
-        )
-      : createPagedTable(operation.unverified_ids, { "IDs whose state was not read": (robotId) => robotId });
+    const table =
+      robots.length > 0
+        ? createPagedTable(
+            robots,
+            {
+              ...createRobotColumns(robots),
+              Zones: (robot) => robot.zones.join(", ") || null,
+              ...(unchangedIds.size > 0 && {
+                Effect: ({ id }) =>
+                  unchangedIds.has(id) ? createBadge("unchanged", "warning") : createBadge("changes"),
+              }),
+              ...(replaceId && { Selection: (robot) => createRemoveButton(robot.id, replaceId) }),
+            },
+            this.tablePosition,
+          )
+        : "";
+    const unverifiedTable = createPagedTable(operation.unverified_ids, {
+      "IDs whose state was not read": (robotId) => robotId,
+    });
     const alerts = revocations
       ? describeRevocations("Already revoked:", revocations)
       : [createAlert("warning", "The earlier revocations of these robots could not be read.")];
@@ -172,7 +185,7 @@ class OperationPage {
       createElement("div", { role: "status" }, ...(isPreview ? [...alerts, this.createUndoControl()] : [])),
       // The ID makes a refresh replace the controls of an earlier preview that looks the same.
       createElement("div", { id }, createSection(heading, describeSelector(operation), ...body)),
-      createSection("Robots at the time of the preview", table),
+      createSection("Robots at the time of the preview", table, unverifiedTable),
     ];
   }
 
@@ -282,8 +295,8 @@ class OperationPage {
   }
 }
 
-/** @type {(digest: string) => Promise<Schemas["DecisionStatus"]>} */
-const loadStatus = (digest) => callApi(`/decisions/${digest}`);
+/** @type {(digest: string, cell?: string) => Promise<Schemas["DecisionStatus"]>} */
+const loadStatus = (digest, cell) => callApi(addCell(`/decisions/${digest}`, cell));
 
 /**
  * The tab keeps the digests of an operation, so that its outcome can be found after the console restarts.

@@ -1,8 +1,9 @@
-// The replica page.
+// The list of cells, and the replicas of one.
 
+/** @import { Schemas } from "../api.js" */
 /** @import { PageFactory } from "../app.js" */
 import { getOverview } from "../api.js";
-import { isHealthUnknown } from "../banners.js";
+import { createCellLink } from "../cells.js";
 import {
   createAlert,
   createBadge,
@@ -10,13 +11,15 @@ import {
   createSection,
   createStatistics,
   createTable,
+  createTime,
 } from "../dom.js";
 
 /** @type {PageFactory} */
-export const createReplicaListPage = () => ({
-  title: "Replicas",
+export const createReplicaListPage = ({ parameters }) => ({
+  title: parameters.cell ? `Replicas of cell ${parameters.cell}` : "Replicas",
   async loadContent() {
-    const { health, disks } = await getOverview();
+    const { cells, health, disks } = await getOverview(parameters.cell);
+    if (cells.length > 1) return [createSection("Cells", createCellTable(cells))];
     const replicaTable = createTable(
       health.replicas,
       {
@@ -50,8 +53,8 @@ export const createReplicaListPage = () => ({
     );
     return [
       createStatistics({
-        Ready: isHealthUnknown(health) ? "unknown" : `${health.ready_count} of ${health.replicas.length}`,
-        "More failures tolerable": isHealthUnknown(health) ? "unknown" : health.tolerable_failure_count,
+        Ready: formatReadyCount(cells[0]),
+        "More failures tolerable": formatTolerance(cells[0]),
         Height: health.height ?? "–",
         Epoch: health.epoch,
       }),
@@ -67,6 +70,37 @@ export const createReplicaListPage = () => ({
     ];
   },
 });
+
+/** @param {Schemas["Cell"]} cell */
+export const formatReadyCount = (cell) =>
+  cell.is_health_unknown ? "unknown" : `${cell.ready_count} of ${cell.replica_count}`;
+
+/** @param {Schemas["Cell"]} cell */
+export const formatTolerance = (cell) => (cell.is_health_unknown ? "unknown" : cell.tolerable_failure_count);
+
+/** @param {Schemas["Cell"][]} cells */
+export const createCellTable = (cells) =>
+  createTable(
+    cells,
+    {
+      Cell: (cell) => createCellLink(cell.name),
+      State: createCellBadge,
+      "Replicas ready": formatReadyCount,
+      "Failures tolerable": formatTolerance,
+      "Data from": ({ sites_time_ms: timeMs }) =>
+        timeMs === null ? "never read" : createTime(new Date(timeMs).toISOString()),
+      Role: (cell) => (cell.is_key_refused ? "none" : (cell.role ?? "unknown")),
+    },
+    "",
+  );
+
+/** @param {Schemas["Cell"]} cell */
+function createCellBadge(cell) {
+  if (cell.cluster_id === null) return createBadge("no trust bundle", "error");
+  if (cell.is_key_refused) return createBadge("key refused", "error");
+  if (!cell.has_quorum) return createBadge("no quorum reached", "error");
+  return cell.read_error ? createBadge("out of date", "warning") : createBadge("ready");
+}
 
 /** @param {number | null} value */
 const formatMilliseconds = (value) => (value === null ? null : `${value.toFixed(1)} ms`);

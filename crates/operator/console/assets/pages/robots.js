@@ -5,6 +5,15 @@
 import { Advisor } from "../advice.js";
 import { callApi, formatQuery, getOverview } from "../api.js";
 import {
+  addCell,
+  createCellColumn,
+  createCellFields,
+  createCellLink,
+  createCellWarnings,
+  createDatedCellLink,
+  getCellState,
+} from "../cells.js";
+import {
   createAlert,
   createBadge,
   createButtonLink,
@@ -23,6 +32,7 @@ import { createField, createForm, createSelect, createSelectorFields } from "../
 import { createPageLinks, formatRange } from "../paging.js";
 import { createPermissionNote, getPermissions } from "../permissions.js";
 import { MODE_NAMES } from "../plot.js";
+import { dimIfStale } from "../refresh.js";
 
 const LISTED_ZONE_COUNT_MAX = 4;
 /** @type {Record<string, Record<string, string>>} The actions for an enrolled robot, by its status. */
@@ -31,17 +41,21 @@ const ACTIONS = {
   revoked: { reinstate: "Reinstate…" },
 };
 
-/** @type {Record<string, (robot: Schemas["Robot"]) => Node | string | null>} */
-export const ROBOT_COLUMNS = {
-  Robot: (robot) => createLink(`robots/${robot.id}`, robot.id),
+/**
+ * @param {Schemas["Robot"][]} robots
+ * @returns {Record<string, (robot: Schemas["Robot"]) => Node | string | null>}
+ */
+export const createRobotColumns = (robots) => ({
+  Robot: (robot) => createLink(addCell(`robots/${robot.id}`, robot.cell), robot.id),
   Status: (robot) => createBadge(robot.status),
+  ...createCellColumn(robots),
   Site: (robot) => robot.site,
   Zones: ({ zones }) =>
     zones.length > LISTED_ZONE_COUNT_MAX
       ? `${zones.slice(0, LISTED_ZONE_COUNT_MAX).join(", ")} and ${zones.length - LISTED_ZONE_COUNT_MAX} more`
       : zones.join(", ") || null,
   Labels: (robot) => formatLabels(robot.labels) || null,
-};
+});
 
 /** @type {PageFactory} */
 export const createRobotListPage = ({ parameters }) => ({
@@ -52,8 +66,10 @@ export const createRobotListPage = ({ parameters }) => ({
       [["", "Any"], ...Object.entries(MODE_NAMES)],
       parameters.mode ?? (parameters.conservative === "true" ? "conservative" : ""),
     );
+    const overview = await getOverview();
     const fields = [
-      ...createSelectorFields((await getOverview()).sites, parameters),
+      ...createSelectorFields(overview.sites, parameters),
+      ...createCellFields(overview, parameters),
       createField("Mode", modeSelect),
     ];
     const form = createForm(fields, createElement("button", {}, "Search"), (values) => {
@@ -66,17 +82,24 @@ export const createRobotListPage = ({ parameters }) => ({
     const robotPage = await callApi(`/robots?${formatQuery(parameters)}`);
     const { robots, next_cursor: cursor, position, unknown_mode_count: unknownCount } = robotPage;
     const clonedIds = new Set((await getOverview()).cloned_robots);
+    const silentCells = (robotPage.cells ?? []).filter((cell) => cell.read_error !== null);
     const table = createTable(
       robots,
       {
-        ...ROBOT_COLUMNS,
-        Status: ({ id, status }) =>
-          clonedIds.has(id)
-            ? createRow(createBadge(status), createBadge("cloned key", "error"))
-            : createBadge(status),
+        ...createRobotColumns(robots),
+        Status({ id, status, cell }) {
+          const badge = silentCells.some(({ name }) => name === cell)
+            ? dimIfStale(true, createBadge(`last seen ${status}`, "unknown"))
+            : createBadge(status);
+          return clonedIds.has(id) ? createRow(badge, createBadge("cloned key", "error")) : badge;
+        },
         Mode: (robot) => createBadge(robot.mode),
       },
-      unknownCount > 0 ? "No robot is known to match." : "No robot matches.",
+      unknownCount + silentCells.length > 0 ? "No robot is known to match." : "No robot matches.",
+    );
+    const cellAlerts = createCellWarnings(
+      "This list may be incomplete or out of date for these cells",
+      silentCells.map(createDatedCellLink),
     );
     const unknownRoute = `robots?${formatQuery({ ...parameters, mode: "unknown", conservative: "", cursor: "" })}`;
     const alert =
@@ -95,25 +118,30 @@ export const createRobotListPage = ({ parameters }) => ({
       parameters.cursor && position ? formatRoute(position.previous_cursor) : null,
       cursor && formatRoute(cursor),
     );
-    return [createElement("section", {}, alert, table, links)];
+    return [createElement("section", {}, ...cellAlerts, alert, table, links)];
   },
 });
 
 /** @type {PageFactory} */
-export function createRobotPage({ key: id }) {
+export function createRobotPage({ key: id, parameters: { cell } }) {
   const advisor = new Advisor();
   return {
     title: `Robot ${id}`,
-    loadContent: () => loadExplanation(id, advisor),
-    loadFooter: () => loadReportWithoutQuorum(id),
+    loadContent: () => loadExplanation(id, cell, advisor),
+    loadFooter: () => loadReportWithoutQuorum(id, cell),
   };
 }
 
-/** @param {string} id */
-async function loadReportWithoutQuorum(id) {
-  if ((await getOverview()).read_error === null) return [];
+/**
+ * @param {string} id
+ * @param {string | undefined} cellName
+ */
+async function loadReportWithoutQuorum(id, cellName) {
+  const overview = await getOverview();
+  if (overview.read_error === null) return [];
   /** @type {Schemas["RobotReport"]} */
-  const { mode, report } = await callApi(`/robots/${encodeURIComponent(id)}/report`);
+  const { mode, report, cell } = await callApi(addCell(`/robots/${encodeURIComponent(id)}/report`, cellName));
+  if (getCellState(overview, cell).read_error === null) return [];
   const statistics = createStatistics({ "Mode now": formatState(mode), "Newest report": formatAge(report) });
   return [createSection("From the gateways, which need no quorum", statistics)];
 }
@@ -123,32 +151,46 @@ const formatAge = (report) => (report ? `${Math.round(report.age_ms / 1000)} s a
 
 /**
  * @param {string} id
+ * @param {string | undefined} cellName
  * @param {Advisor} advisor
  */
-async function loadExplanation(id, advisor) {
+async function loadExplanation(id, cellName, advisor) {
   /** @type {Schemas["Explanation"]} */
-  const explanation = await callApi(`/robots/${encodeURIComponent(id)}`);
-  const { robot, mode, report, history } = explanation;
+  const explanation = await callApi(addCell(`/robots/${encodeURIComponent(id)}`, cellName));
+  const { robot, mode, report, history, unchecked_cells: uncheckedCells = [] } = explanation;
   const overview = await getOverview();
-  const { canAddTrust, canRemoveTrust } = getPermissions(overview, robot.site);
+  const { canAddTrust, canRemoveTrust } = getPermissions(overview, robot.site, robot.cell);
   const causes = advisor.describeFindings(explanation, { canAddTrust, canRemoveTrust });
   const actions = robot.site ? ACTIONS[robot.status] : {};
   const historyTable = createTable(
     history,
     {
       Time: (event) => createTime(event.created_at),
-      Action: (event) => createLink(`decisions/${event.digest}`, event.action),
+      Action: (event) => createLink(addCell(`decisions/${event.digest}`, robot.cell), event.action),
       Details: (event) => event.details || null,
       Operator: (event) => event.author,
       Reason: (event) => event.reason,
     },
     "No history is available.",
   );
+  // A revocation asks every cell, unless the operator has chosen one of two robots with this ID.
+  const isDuplicate = explanation.findings.some(({ code }) => code === "duplicate_id");
+  /** @param {string} action */
+  const formatChangeRoute = (action) =>
+    addCell(
+      `change?${formatQuery({ action, ids: id })}`,
+      action !== "revoke" || isDuplicate ? robot.cell : null,
+    );
   return [
+    ...createCellWarnings(
+      "These cells did not answer, and may have another robot with this ID",
+      uncheckedCells.map(createCellLink),
+    ),
     createStatistics({
       Status: robot.status,
       "Reported mode": formatState(mode),
       "Last report": formatAge(report),
+      ...(robot.cell && { Cell: robot.cell }),
       Site: robot.site ?? "–",
       Version: robot.version,
     }),
@@ -158,8 +200,8 @@ async function loadExplanation(id, advisor) {
       createRow(
         ...Object.entries(actions)
           .filter(([action]) => (action === "revoke" ? canRemoveTrust : canAddTrust))
-          .map(([action, text]) => createButtonLink(`change?${formatQuery({ action, ids: id })}`, text)),
-        createButtonLink(`contacts/${id}`, "Robots that were near"),
+          .map(([action, text]) => createButtonLink(formatChangeRoute(action), text)),
+        createButtonLink(addCell(`contacts/${id}`, robot.cell), "Robots that were near"),
       ),
       robot.site === null
         ? ""
@@ -167,6 +209,7 @@ async function loadExplanation(id, advisor) {
             overview,
             { addition: "reinstate or admit this robot", removal: "revoke" },
             robot.site,
+            robot.cell,
           ),
     ),
     createSection(

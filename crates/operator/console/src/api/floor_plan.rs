@@ -14,8 +14,8 @@ use qlease_registry::RobotStatus;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::fleet::find_site;
-use super::{ApiResult, Path, SharedState};
+use super::scope::SiteLocation;
+use super::{ApiResult, Path, Scope};
 
 /// `idle` exceeds the time for which a gateway waits for the replicas to confirm the key.
 const FETCH_TIMEOUT: CallTimeout = CallTimeout {
@@ -101,13 +101,9 @@ struct UnmatchedDetection {
     reported_by: RobotId,
 }
 
-pub(super) async fn list_floors(
-    state: SharedState,
-    Path(name): Path<String>,
-) -> ApiResult<Vec<Floor>> {
-    let snapshot = state.get_snapshot();
-    let site = find_site(&snapshot, &name)?;
-    let settings = state.get_read_client().get_site_settings(site.id).await?;
+pub(super) async fn list_floors(scope: Scope, Path(name): Path<String>) -> ApiResult<Vec<Floor>> {
+    let SiteLocation { cell, site, .. } = scope.find_site(&name)?;
+    let settings = cell.get_read_client().get_site_settings(site.id).await?;
     let floors = settings.map.floors.into_iter().map(|floor| Floor {
         map_tag: MapTag::compute(&floor.map_id),
         map_id: floor.map_id,
@@ -122,20 +118,20 @@ pub(super) async fn list_floors(
     Ok(Json(floors.collect()))
 }
 
-pub(super) async fn list_positions(
-    state: SharedState,
-    Path(name): Path<String>,
-) -> ApiResult<Positions> {
-    let snapshot = state.get_snapshot();
-    let site_id = find_site(&snapshot, &name)?.id;
+pub(super) async fn list_positions(scope: Scope, Path(name): Path<String>) -> ApiResult<Positions> {
+    let SiteLocation {
+        cell,
+        snapshot,
+        site,
+    } = scope.find_site(&name)?;
     let directory = &snapshot.registry.gateway_directory;
-    let gateways = state.client.list_site_gateways(&name, directory);
-    let fetch = state.client.fetch_positions(&gateways, FETCH_TIMEOUT);
-    let positions = state.positions.get_or_fetch(site_id, fetch).await;
+    let gateways = cell.client.list_site_gateways(&name, directory);
+    let fetch = cell.client.fetch_positions(&gateways, FETCH_TIMEOUT);
+    let positions = cell.positions.get_or_fetch(site.id, fetch).await;
 
     let (mut groups, mut unmatched, mut unlocated_count) = (BTreeMap::new(), Vec::new(), 0);
     // The registry decides which robots exist and are revoked, so a gateway can invent neither.
-    for (id, member) in snapshot.registry.get_members(site_id) {
+    for (id, member) in snapshot.registry.get_members(site.id) {
         let Some(position) = positions.robots.get(id) else {
             unlocated_count += 1;
             continue;

@@ -1,11 +1,15 @@
 //! The routes under `/api/v1`.
 
 mod decisions;
-mod fleet;
+mod events;
 mod floor_plan;
 mod join;
+mod modes;
 mod operations;
+mod overview;
 mod robots;
+mod scope;
+mod search;
 mod signer;
 
 use std::sync::Arc;
@@ -14,63 +18,65 @@ use axum::Router;
 use axum::extract::{FromRequest, FromRequestParts, OriginalUri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, post};
-use qlease_client::{Client, DiskForecast};
+use qlease_client::{Duplicate, Fleet};
+use qlease_config::CellName;
 use tokio::sync::watch;
 
 pub(crate) use self::floor_plan::PositionCache;
+use self::scope::{Scope, find_cell};
+use crate::cell::Cell;
 use crate::error::ApiError;
-use crate::monitor::Snapshot;
 use crate::operation::OperationTable;
-use crate::registry_cache::RegistryCache;
 
 const DEFAULT_PAGE_SIZE: usize = 50;
 const PAGE_SIZE_MAX: usize = 1000;
-const OUTAGE_READ_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
 
 type SharedState = axum::extract::State<Arc<ApiState>>;
 type ApiResult<T> = Result<axum::Json<T>, ApiError>;
 
 pub(crate) struct ApiState {
-    pub(crate) client: Client,
-    pub(crate) snapshots: watch::Receiver<Arc<Snapshot>>,
-    pub(crate) registry: watch::Receiver<RegistryCache>,
+    pub(crate) fleet: Fleet,
+    /// In the order of [`Fleet::get_cells`].
+    pub(crate) cells: Vec<Arc<Cell>>,
+    pub(crate) is_shared: bool,
     pub(crate) operations: Arc<OperationTable>,
     /// Why changes that are kept on disk cannot be read.
     pub(crate) pending_errors: watch::Receiver<Vec<String>>,
-    pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
-    pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
-    pub(crate) positions: PositionCache,
+    /// Describes each saved removal of an operator that a cell has not acknowledged.
+    pub(crate) pending_operator_removals: watch::Receiver<Vec<String>>,
+    pub(crate) duplicates: watch::Receiver<Arc<[Duplicate]>>,
 }
 
 impl ApiState {
-    fn get_snapshot(&self) -> Arc<Snapshot> {
-        self.snapshots.borrow().clone()
+    /// Returns the cell of a client of the fleet, or of one of its results.
+    fn get_cell(&self, name: Option<&CellName>) -> &Arc<Cell> {
+        find_cell(&self.cells, name)
     }
 
-    /// Returns the client for a page's periodic read, which fails quickly during a known outage.
-    /// A browser has six connections for all its tabs, and waiting reads would use them up.
-    fn get_read_client(&self) -> Client {
-        let snapshot = self.get_snapshot();
-        match !snapshot.health.has_quorum && self.registry.borrow().read_error.is_some() {
-            true => self.client.with_timeout(OUTAGE_READ_TIMEOUT),
-            false => self.client.clone(),
+    /// Fails in a shared console, unless every cell is known to refuse its key any added trust. It
+    /// may have started while a cell in which the key is privileged was unreachable.
+    fn check_addition(&self) -> Result<(), ApiError> {
+        let mut roles = self.cells.iter().map(|cell| cell.client.get_known_role());
+        match self.is_shared && roles.any(|role| role.is_none_or(|role| role.can_add_trust())) {
+            true => Err(ApiError::SharedAddition),
+            false => Ok(()),
         }
     }
 }
 
 pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
     Router::new()
-        .route("/overview", get(fleet::get_overview))
-        .route("/history", get(fleet::get_history))
-        .route("/sites/{site}/zones", get(fleet::list_zones))
+        .route("/overview", get(overview::get_overview))
+        .route("/history", get(modes::get_history))
+        .route("/sites/{site}/zones", get(modes::list_zones))
         .route("/sites/{site}/floors", get(floor_plan::list_floors))
         .route("/sites/{site}/positions", get(floor_plan::list_positions))
-        .route("/robots", get(robots::list_robots))
+        .route("/robots", get(search::list_robots))
         .route("/robots/{id}", get(robots::get_robot))
         .route("/robots/{id}/report", get(robots::get_report))
         .route(
             "/operations/{id}/still-revoked",
-            get(robots::list_still_revoked),
+            get(operations::list_still_revoked),
         )
         .route("/robots/{id}/contacts", get(robots::list_contacts))
         .route("/operator", get(signer::get_operator))
@@ -92,7 +98,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/decisions.csv", get(decisions::download_decisions))
         .route("/decisions", get(decisions::list_decisions))
         .route("/decisions/{digest}", get(decisions::get_decision))
-        .route("/events", get(decisions::stream_events))
+        .route("/events", get(events::stream_events))
         .merge(join::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)

@@ -1,11 +1,15 @@
 //! Previewing and submitting changes.
 
+use std::collections::BTreeMap;
+
 use axum::http::StatusCode;
 use axum::{Extension, Json};
+use futures::future::try_join_all;
 use qlease_client::{
-    ChangeState, ClientError, InputError, PlanOptions, RevocationSummary, RobotOperation,
-    RobotView, Selector,
+    ChangeState, ClientError, DEFAULT_TIMEOUT, InputError, PlanOptions, RevocationSummary,
+    RobotOperation, RobotView, Selector,
 };
+use qlease_config::CellName;
 use qlease_registry::limits::REASON_SIZE_MAX;
 use qlease_registry::{RobotStatus, encode_reason};
 use serde::de::Error;
@@ -14,7 +18,7 @@ use serde_json::Map;
 use serde_json::value::RawValue;
 
 use super::signer::Signer;
-use super::{ApiResult, Body, Path, SharedState};
+use super::{ApiResult, Body, Path, Scope, SharedState};
 use crate::error::ApiError;
 use crate::operation::{Operation, OperationState, start_submission};
 
@@ -22,6 +26,8 @@ use crate::operation::{Operation, OperationState, start_submission};
 #[serde(deny_unknown_fields)]
 pub(super) struct PreviewRequest {
     selector: Selector,
+    /// Without it, the change concerns all cells.
+    cell: Option<CellName>,
     #[serde(deserialize_with = "deserialize_change")]
     change: RobotOperation,
     #[serde(default)]
@@ -74,13 +80,20 @@ pub(super) async fn create_operation(
         .transpose()?;
     let PreviewRequest {
         selector,
+        cell,
         change,
         block_unknown_ids,
         lift_all_revocations,
         ..
     } = Json::from_bytes(body)?.0;
-    let plan = state
-        .client
+    if !matches!(
+        change,
+        RobotOperation::Revoke | RobotOperation::RemoveZones { .. }
+    ) {
+        state.check_addition()?;
+    }
+    let plan = Scope::new(&state, cell.as_slice())?
+        .fleet
         .plan_change(
             &selector,
             &change,
@@ -91,7 +104,7 @@ pub(super) async fn create_operation(
         )
         .await
         .map_err(describe_plan_error)?;
-    let operation = Operation::from_plan(plan, selector, change);
+    let operation = Operation::from_plan(plan, selector, cell, change);
     match withdrawn {
         Some(withdrawn) => state
             .operations
@@ -126,8 +139,36 @@ pub(super) async fn list_revocations(
         .robots
         .iter()
         .filter(|robot| robot.status == RobotStatus::Revoked);
-    let robot_ids = revoked.map(|robot| robot.id.clone()).collect();
-    Ok(Json(state.client.list_revocations(robot_ids).await?))
+    let mut ids_by_cell = BTreeMap::<_, Vec<_>>::new();
+    for robot in revoked {
+        let ids = ids_by_cell.entry(robot.cell.as_ref()).or_default();
+        ids.push(robot.id.clone());
+    }
+    let reads = (ids_by_cell.into_iter())
+        .map(|(cell, ids)| state.get_cell(cell).client.list_revocations(ids));
+    Ok(Json(try_join_all(reads).await?.concat()))
+}
+
+pub(super) async fn list_still_revoked(
+    state: SharedState,
+    Path(id): Path<String>,
+) -> ApiResult<Vec<RobotView>> {
+    let preview = state.operations.find_preview(&id)?;
+    if preview.still_revoked.is_empty() {
+        return Ok(Json(Vec::new()));
+    }
+    let ids = preview
+        .still_revoked
+        .iter()
+        .map(|robot| robot.id.to_string());
+    let selector = Selector {
+        ids: ids.collect(),
+        ..Selector::default()
+    };
+    let fleet = Scope::new(&state, preview.cell.as_slice())?.get_read_fleet(DEFAULT_TIMEOUT);
+    let (robots, failures) = fleet.list_robots(&selector).await?;
+    ClientError::check_failures(failures)?;
+    Ok(Json(robots))
 }
 
 /// Answers 200 only if every ID is applied and acknowledged (R3). If a removal was applied after an
@@ -153,7 +194,7 @@ pub(super) async fn submit_operation(
     let is_unreported_removal = sender.borrow().is_unreported_removal();
     start_submission(
         &sender,
-        &state.client.with_person(signer.person),
+        &state.fleet.with_person(signer.person),
         request.reason,
     );
     let mut updates = sender.subscribe();
@@ -164,8 +205,9 @@ pub(super) async fn submit_operation(
         .clone();
     if is_unreported_removal {
         let mut undone_ids = Vec::new();
-        for &digest in &operation.digests {
-            undone_ids.extend(state.client.find_undone_entries(digest).await?);
+        for decision in operation.report.iter().flat_map(|report| &report.decisions) {
+            let client = &state.get_cell(decision.cell.as_ref()).client;
+            undone_ids.extend(client.find_undone_entries(decision.digest).await?);
         }
         operation.add_undone_ids(undone_ids);
     }
@@ -189,8 +231,7 @@ pub(super) async fn dismiss_operation(
 ) -> ApiResult<Operation> {
     let operation = state.operations.find_operation(&id)?.borrow().clone();
     if operation.describe_unread_result().is_some() {
-        crate::operation::dismiss_operation(&operation, &state.client)
-            .map_err(ClientError::from)?;
+        crate::operation::dismiss_operation(&operation, &state.fleet).map_err(ClientError::from)?;
     }
     Ok(Json(operation))
 }

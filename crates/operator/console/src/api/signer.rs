@@ -4,11 +4,13 @@ use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
 use axum::{Extension, Json};
+use qlease_client::{Client, InCell};
+use qlease_config::CellName;
 use qlease_core::Digest;
 use qlease_registry::Person;
 use serde::Serialize;
 
-use super::{ApiResult, SharedState};
+use super::{ApiResult, Scope, SharedState};
 use crate::error::ApiError;
 
 const EXPECTED_SIGNER_HEADER: &str = "x-expected-signer";
@@ -22,10 +24,21 @@ pub(super) struct Signer {
 
 #[derive(Serialize)]
 pub(super) struct OperatorIdentity {
-    name: String,
-    role: String,
+    /// That of the first cell that answers.
+    #[serde(flatten)]
+    entry: OperatorEntry,
     fingerprint: Digest,
     person: Option<Person>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    cells: Vec<InCell<OperatorEntry>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unchecked_cells: Vec<CellName>,
+}
+
+#[derive(Clone, Serialize)]
+struct OperatorEntry {
+    name: String,
+    role: String,
 }
 
 /// Adds the [`Signer`] to a request, and refuses a write from a page that shows another signer.
@@ -35,7 +48,7 @@ pub(super) async fn identify_signer(
     next: Next,
 ) -> Result<Response, ApiError> {
     let person = request.extensions().get::<Person>().cloned();
-    let fingerprint = state.client.compute_key_fingerprint();
+    let fingerprint = state.cells[0].client.compute_key_fingerprint();
     let id = Digest::compute("qlease/console-signer", &(fingerprint, &person));
     let expected_id = request.headers().get(EXPECTED_SIGNER_HEADER);
     if !request.method().is_safe()
@@ -48,22 +61,34 @@ pub(super) async fn identify_signer(
 }
 
 pub(super) async fn get_operator(
-    state: SharedState,
+    scope: Scope,
     Extension(signer): Extension<Signer>,
 ) -> ApiResult<OperatorIdentity> {
-    let (configuration, sites) = tokio::try_join!(
-        state.client.get_configuration(),
-        state.client.get_full_site_directory()
-    )?;
-    let fingerprint = state.client.compute_key_fingerprint();
-    let operator = configuration
-        .operators
-        .get(&fingerprint)
+    let fingerprint = scope.cells[0].client.compute_key_fingerprint();
+    let read_entry = |client: Client| async move {
+        let (mut configuration, sites) =
+            tokio::try_join!(client.get_configuration(), client.get_full_site_directory())?;
+        Ok(
+            (configuration.operators.remove(&fingerprint)).map(|operator| OperatorEntry {
+                role: sites.describe_role(&operator.role),
+                name: operator.name,
+            }),
+        )
+    };
+    let results = scope.read_cells(read_entry).await;
+    let failed_cells = results.failures.iter().map(|failure| failure.cell.clone());
+    let unchecked_cells = failed_cells.flatten().collect();
+    let entries = results.into_partial()?.0.into_iter();
+    let mut cells =
+        Vec::from_iter(entries.filter_map(|(client, entry)| Some(client.label_value(entry?))));
+    let entry = (cells.first().map(|cell| cell.value.clone()))
         .ok_or_else(|| ApiError::NotFound(format!("operator with key {fingerprint}")))?;
+    cells.retain(|entry| entry.cell.is_some());
     Ok(Json(OperatorIdentity {
-        name: operator.name.clone(),
-        role: sites.describe_role(&operator.role),
+        entry,
         fingerprint,
         person: signer.person,
+        cells,
+        unchecked_cells,
     }))
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use qlease_client::{ChangeReport, ChangeState, Client, EntryResult, Progress, SignedChange};
+use qlease_client::{
+    ChangeReport, ChangeState, Client, EntryResult, Fleet, FleetChange, Progress, add_cell_prefix,
+};
 use qlease_config::ConfigError;
 use qlease_registry::{DecisionDigest, SignedDecision};
 use tokio::sync::watch;
@@ -21,7 +23,7 @@ const LISTED_CAUSE_COUNT_MAX: usize = 5;
 /// Starts the submission unless it has started. It continues if the HTTP client disconnects.
 pub(crate) fn start_submission(
     operation: &watch::Sender<Operation>,
-    client: &Client,
+    fleet: &Fleet,
     reason: String,
 ) {
     operation.send_modify(|current| {
@@ -29,14 +31,14 @@ pub(crate) fn start_submission(
             return;
         };
         current.state = OperationState::Sending;
-        let (operation, client, signer) = (operation.clone(), client.clone(), client.clone());
+        let (operation, signer) = (operation.clone(), fleet.clone());
         tokio::spawn(async move {
             let signed =
                 spawn_blocking(move || signer.sign_change(Arc::unwrap_or_clone(plan), &reason))
                     .await
                     .expect("signing does not panic");
-            operation.send_modify(|operation| operation.digests = signed.compute_digests());
-            submit_until_final(operation, client, signed).await;
+            operation.send_modify(|operation| operation.set_decisions(&signed));
+            submit_until_final(operation, signed).await;
         });
     });
 }
@@ -44,25 +46,25 @@ pub(crate) fn start_submission(
 /// Sends the changes that an earlier console or the command line kept on disk, until the future is
 /// dropped. `errors` names the files that cannot be read, and the changes that need an operator.
 pub(crate) async fn resend_kept_changes(
-    client: Client,
+    fleet: Fleet,
     table: Arc<OperationTable>,
     errors: watch::Sender<Vec<String>>,
 ) {
     let mut previous_errors = BTreeSet::new();
     loop {
-        let loader = client.clone();
+        let loader = fleet.clone();
         let results = spawn_blocking(move || loader.load_pending_changes())
             .await
             .expect("loading does not panic");
         let operations = table.list_operations(|_| true);
         // An operation writes its files before its digests are known.
         let is_signing = operations.iter().any(|operation| {
-            operation.state == OperationState::Sending && operation.digests.is_empty()
+            operation.state == OperationState::Sending && operation.signed_digests.is_empty()
         });
         let kept_digests: BTreeSet<_> = results
             .iter()
             .flatten()
-            .flat_map(SignedChange::compute_digests)
+            .flat_map(FleetChange::compute_digests)
             .collect();
         let held_changes: Vec<_> = operations
             .iter()
@@ -70,7 +72,7 @@ pub(crate) async fn resend_kept_changes(
             .collect();
         let known_digests: BTreeSet<_> = operations
             .into_iter()
-            .flat_map(|operation| operation.digests)
+            .flat_map(|operation| operation.signed_digests)
             .collect();
         // One error can mean that another process finished the change and removed its file.
         let current_errors: BTreeSet<_> = results
@@ -90,19 +92,17 @@ pub(crate) async fn resend_kept_changes(
             if is_signing || digests.iter().all(|digest| known_digests.contains(digest)) {
                 continue;
             }
-            let changes = signed
-                .decisions
-                .iter()
-                .flat_map(|signed| signed.decision.command.get_robot_changes());
-            let operation = Operation {
-                digests,
+            let changes = (signed.iter_decisions())
+                .flat_map(|(_, signed)| signed.decision.command.get_robot_changes());
+            let mut operation = Operation {
                 is_resending: true,
                 ..Operation::new(Preview::from_changes(changes), OperationState::Sending)
             };
+            operation.set_decisions(&signed);
             // If the table is full, the file stays for the next scan.
             if let Ok(operation) = table.add_operation(operation) {
                 signed.keep_failure();
-                tokio::spawn(submit_until_final(operation, client.clone(), signed));
+                tokio::spawn(submit_until_final(operation, signed));
             }
         }
         tokio::time::sleep(SCAN_INTERVAL).await;
@@ -110,10 +110,13 @@ pub(crate) async fn resend_kept_changes(
 }
 
 /// Deletes the saved change of `operation`, once an operator has seen its final result.
-pub(crate) fn dismiss_operation(operation: &Operation, client: &Client) -> Result<(), ConfigError> {
-    for mut change in client.load_pending_changes().into_iter().flatten() {
-        if operation.digests.contains(&change.compute_digests()[0]) {
-            client.discard_change(&mut change)?;
+pub(crate) fn dismiss_operation(operation: &Operation, fleet: &Fleet) -> Result<(), ConfigError> {
+    for mut change in fleet.load_pending_changes().into_iter().flatten() {
+        if operation
+            .signed_digests
+            .contains(&change.compute_digests()[0])
+        {
+            change.discard_change()?;
         }
     }
     Ok(())
@@ -150,7 +153,12 @@ fn describe_held_change(
 /// Returns the first error of a decision, or else the first IDs that were not applied.
 pub(super) fn describe_failure(report: &ChangeReport) -> String {
     let mut decisions = report.decisions.iter();
-    if let Some(error) = decisions.find_map(|decision| decision.error.clone()) {
+    if let Some(error) = decisions.find_map(|decision| {
+        Some(add_cell_prefix(
+            decision.cell.as_ref(),
+            decision.error.as_ref()?,
+        ))
+    }) {
         return error;
     }
     let rejections = (report.entries.iter())
@@ -164,44 +172,54 @@ pub(super) fn describe_failure(report: &ChangeReport) -> String {
     )
 }
 
-async fn submit_until_final(
-    operation: watch::Sender<Operation>,
-    client: Client,
-    mut signed: SignedChange,
-) {
-    let decision_count = signed.decisions.len();
-    let removes_trust = signed
-        .decisions
-        .iter()
-        .all(|signed| signed.decision.command.removes_trust());
-    let steps = Mutex::new(BTreeMap::new());
-    let record_progress = |signed: &SignedDecision, progress: Progress| {
+async fn submit_until_final(operation: watch::Sender<Operation>, mut signed: FleetChange) {
+    let removes_trust =
+        (signed.iter_decisions()).all(|(_, signed)| signed.decision.command.removes_trust());
+    let get_bound =
+        |(client, _): (&Client, _)| client.get_trust_bundle().timing.get_revocation_bound();
+    let revocation_bound = signed
+        .iter_decisions()
+        .map(get_bound)
+        .max()
+        .unwrap_or_default();
+    let get_key = |client: &Client, signed: &SignedDecision| {
+        (client.get_cell_name().cloned(), signed.decision.request_id)
+    };
+    let steps = (signed.iter_decisions()).map(|(client, signed)| (get_key(client, signed), None));
+    let steps = Mutex::new(BTreeMap::from_iter(steps));
+    let record_progress = |client: &Client, signed: &SignedDecision, progress: Progress| {
         if progress == Progress::Signed {
             return;
         }
         let mut steps = steps.lock().unwrap_or_else(PoisonError::into_inner);
-        let step = steps.entry(signed.decision.request_id).or_insert(progress);
-        *step = progress.max(*step);
-        if steps.len() < decision_count {
-            return;
-        }
-        let is_committed = steps.values().all(|step| *step >= Progress::Committed);
-        operation.send_modify(|operation| match operation.state {
-            _ if is_committed => operation.state = OperationState::Committed,
-            OperationState::Reported(ChangeState::OutcomeUnknown) => {}
-            _ => operation.state = OperationState::Submitted,
+        let step = steps.entry(get_key(client, signed)).or_default();
+        *step = Some(progress).max(*step);
+        let cell_steps =
+            (steps.iter()).filter(|((cell, _), _)| cell.as_ref() == client.get_cell_name());
+        let cell_step = cell_steps.map(|(_, step)| *step).min().flatten();
+        let least_step = steps.values().copied().min().flatten();
+        operation.send_modify(|operation| {
+            if let Some(cell) = client.get_cell_name() {
+                operation.cell_progress.insert(cell.clone(), cell_step);
+            }
+            match (least_step, operation.state) {
+                (Some(Progress::Committed | Progress::Acknowledged), _) => {
+                    operation.state = OperationState::Committed;
+                }
+                (None, _) | (_, OperationState::Reported(ChangeState::OutcomeUnknown)) => {}
+                _ => operation.state = OperationState::Submitted,
+            }
         });
     };
     let report = loop {
-        let report = Arc::new(client.submit_change(&mut signed, &record_progress).await);
+        let report = Arc::new(signed.submit_change(&record_progress).await);
         let state = OperationState::Reported(report.state);
         // A change that adds trust must not take effect long after it was reported as not sent.
         let is_resending = report.state == ChangeState::OutcomeUnknown
             || report.state == ChangeState::NotSent && removes_trust;
         operation.send_modify(|operation| {
             (operation.state, operation.is_resending) = (state, is_resending);
-            // Verifying the IDs of a revocation can add decisions.
-            operation.digests = signed.compute_digests();
+            operation.set_decisions(&signed);
             (operation.report, operation.update_time) = (Some(report.clone()), Instant::now());
         });
         // The caller has its answer, so nobody may see a later result.
@@ -219,7 +237,7 @@ async fn submit_until_final(
         }
     };
     if report.effective_at.is_some() {
-        tokio::time::sleep(client.get_trust_bundle().timing.get_revocation_bound()).await;
+        tokio::time::sleep(revocation_bound).await;
     }
     operation.send_modify(|operation| {
         operation.is_effective = report.effective_at.is_some();

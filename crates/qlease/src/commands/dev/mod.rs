@@ -99,7 +99,7 @@ async fn run_clusters(
             FileAccess::Public,
         )?;
     }
-    let config = clusters[0].servers.get_operator_config();
+    let config = FleetConfig::load(config_file)?;
     let token = AccessToken::load_or_create(&config_file.with_file_name("console.token"))?;
     let console = match Console::start(&config, CONSOLE_PORT, token.clone()).await {
         Err(ConsoleError::Bind { .. }) => Console::start(&config, 0, token).await?,

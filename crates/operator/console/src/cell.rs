@@ -1,0 +1,92 @@
+//! What the console knows about one cell. Each cell has its own tasks, so none delays another.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use qlease_client::{Client, ClientError, DiskForecast};
+use qlease_config::CellName;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::api::PositionCache;
+use crate::monitor::{Monitor, POLL_INTERVAL, Snapshot, poll_disks, poll_feed_warnings};
+use crate::registry_cache::{RegistryCache, follow_registry};
+
+pub(crate) const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A single cluster is one cell without a name.
+pub(crate) struct Cell {
+    pub(crate) client: Client,
+    pub(crate) registry: watch::Receiver<RegistryCache>,
+    pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
+    pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
+    pub(crate) positions: PositionCache,
+    snapshots: watch::Receiver<Arc<Snapshot>>,
+    _tasks: JoinSet<()>,
+}
+
+impl Cell {
+    /// Returns after the first poll, which takes at most two [`POLL_INTERVAL`]s.
+    pub(crate) async fn start_polling(client: Client) -> Arc<Self> {
+        let mut tasks = JoinSet::new();
+        tasks.spawn(prefetch_role(client.clone()));
+        let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
+        tasks.spawn(follow_registry(client.clone(), registry_sender));
+        // After a timeout, the sites are unknown until the first read ends.
+        let _ = tokio::time::timeout(POLL_INTERVAL, registry.changed()).await;
+        let mut monitor = Monitor::new(&client, registry.clone());
+        let (snapshot_sender, snapshots) =
+            watch::channel(monitor.take_snapshot(VecDeque::new()).await);
+        tasks.spawn(monitor.poll_cluster(snapshot_sender));
+        let (warning_sender, feed_warnings) = watch::channel(Vec::new());
+        tasks.spawn(poll_feed_warnings(client.clone(), warning_sender));
+        let (disk_sender, disks) = watch::channel(Vec::new());
+        tasks.spawn(poll_disks(client.clone(), disk_sender));
+        Arc::new(Self {
+            client,
+            registry,
+            disks,
+            feed_warnings,
+            positions: PositionCache::default(),
+            snapshots,
+            _tasks: tasks,
+        })
+    }
+
+    pub(crate) fn get_name(&self) -> Option<&CellName> {
+        self.client.get_cell_name()
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Arc<Snapshot> {
+        self.snapshots.borrow().clone()
+    }
+
+    pub(crate) fn has_outage(&self) -> bool {
+        !self.get_snapshot().health.has_quorum && self.registry.borrow().read_error.is_some()
+    }
+
+    /// Returns the client for a page's periodic read, which fails quickly during a known outage.
+    /// A browser has six connections for all its tabs, and waiting reads would use them up.
+    pub(crate) fn get_read_client(&self) -> Client {
+        match self.has_outage() {
+            true => self.client.with_timeout(OUTAGE_READ_TIMEOUT),
+            false => self.client.clone(),
+        }
+    }
+
+    /// Resolves once the latest refresh of the registry has failed.
+    pub(crate) async fn wait_for_read_error(&self) -> ClientError {
+        let mut registry = self.registry.clone();
+        let cache = registry.wait_for(|cache| cache.read_error.is_some()).await;
+        let error = cache.ok().and_then(|cache| cache.read_error.clone());
+        ClientError::UnusableCell(error.unwrap_or_default())
+    }
+}
+
+/// Once the client knows its role, the preview of a revocation names the robots that it excludes.
+async fn prefetch_role(client: Client) {
+    while client.get_role().await.is_err() {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
