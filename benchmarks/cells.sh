@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Times commands over many cells of seven local replicas and 1,000 robots each, and checks each result.
+# Times commands and the console over many cells of seven local replicas and 1,000 robots each, and checks each result.
 # Usage: cells.sh PATH_OF_QLEASE CELL_COUNT
 set -euo pipefail
 
 qlease=$(realpath "$1")
 cell_count=${2:?usage: benchmarks/run cells CELL_COUNT}
 run_count=10
+console_benchmark=$(dirname "$(realpath "$0")")/cell-console.sh
 work_directory=$(mktemp -d)
 cd "$work_directory"
 trap 'kill -KILL $(cat cell-*/pids); wait 2>/dev/null; rm -rf "$work_directory"' EXIT
@@ -67,8 +68,10 @@ time_command "revoke in every cell" 0 ".applied_count == $cell_count" "${revoke[
 time_command "revoke with an unknown ID" 3 ".applied_count == 1" "${revoke[@]}" amr-0 amr-0x
 time_command "search" 0 'map(.id) == ["amr-0"]' robot list --search amr-0
 time_command "list" 0 "length == $cell_count * 1000" robot list
+"$console_benchmark" "$qlease" "$cell_count" 0
 for silent_count in 1 $((cell_count - 1)); do
   kill -STOP $(seq -f cell-%g/pids 2 $((silent_count + 1)) | xargs cat)
   time_command "revoke by ID, silent cells: $silent_count" 5 \
     ".applied_count == 1 and (.missing_cells | length) == $silent_count" "${revoke[@]}" amr-0
+  ((silent_count > 1)) || "$console_benchmark" "$qlease" "$cell_count" 1
 done

@@ -47,7 +47,7 @@ const GATEWAY_PROBLEMS = [
 const CELL_PROBLEMS = [
   [
     "error",
-    "The trust bundle cannot be read, so nothing is sent or saved for them. Install it and restart the console. Cells",
+    "Nothing is sent or saved for a cell whose trust bundle cannot be read. Install it, and restart the console",
     (cell) => cell.cluster_id === null,
   ],
   [
@@ -62,7 +62,7 @@ const CELL_PROBLEMS = [
   ],
   [
     "error",
-    "This console reaches no quorum. If only the WAN is cut, robots keep full speed, and only an operator on site can revoke them. Cells",
+    "If only a cell's WAN is cut, its robots keep full speed, and only an operator on site can revoke them. This console reaches no quorum in",
     (cell) => !cell.has_quorum,
   ],
   ["warning", "The figures of these cells are out of date", (cell) => cell.read_error !== null],
@@ -111,7 +111,7 @@ function createDuplicateAlerts({ duplicates, duplicate_count: count }) {
     const links = robots.map(({ id, cell }) => createLink(addCell(`robots/${id}`, cell), `${id} in ${cell}`));
     return createAlert(
       "error",
-      `Duplicate: ${description}. Revoke or retire the wrong one`,
+      `Duplicate: ${description}. Revoke the wrong one, and retire it to end this alert`,
       ...joinLinks(links),
     );
   });

@@ -165,7 +165,10 @@ function describeFailure({ state, is_resending: isResending }, report) {
   const nextStep = isResending
     ? "This console sends it again until it is acknowledged."
     : "Make the change again later.";
-  const applied = report.applied_count > 0 ? ` ${report.applied_count} entries are applied.` : "";
+  const applied =
+    report.applied_count > 0
+      ? ` ${report.applied_count} ${report.applied_count === 1 ? "entry is" : "entries are"} applied.`
+      : "";
   const missingCells = (report.missing_cells ?? []).map(({ cell }) => cell);
   if (missingCells.length > 0 && ["not_sent", "outcome_unknown", "incomplete"].includes(state)) {
     const omittedCells = (report.missing_cells ?? [])

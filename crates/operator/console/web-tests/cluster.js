@@ -61,9 +61,8 @@ export async function startClusterOnSmallDisk() {
   };
 }
 
-/** Without `neighbourCount`, the robots move on a map. */
-export async function startCluster(robotCount, neighbourCount) {
-  const options = neighbourCount === undefined ? [] : ["--neighbours", neighbourCount];
+/** Without the option `--neighbours`, the robots move on a map. */
+export async function startCluster(robotCount, options) {
   const directory = mkdtempSync(join(tmpdir(), "qlease-console-"));
   const dev = await startProcess(
     ["dev", "--data-dir", directory, "--robots", robotCount, ...options],
@@ -83,6 +82,7 @@ export async function startCluster(robotCount, neighbourCount) {
     replicas,
     listGateways: (siteIndex) =>
       nodes.filter(({ args }) => args[0] === "gateway" && args.join().includes(`gateway-${siteIndex}-`)),
+    listCellNodes: (cell) => nodes.filter(({ args }) => args.join().includes(`/cells/${cell}/`)),
     runProgram,
     runCommand: (...args) => JSON.parse(runProgram(...args, "--output", "json")),
     signalNodes,

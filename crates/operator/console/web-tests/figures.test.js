@@ -45,7 +45,10 @@ test("an open page shows the new log after a recovery", async () => {
   for (const route of ["decisions", "fleet"]) {
     await page.goto("about:blank");
     // These responses are those of a lost cluster with a longer log.
-    await routeResponse("**/overview", (overview) => (overview.health.cluster_id = "0".repeat(32)));
+    await routeResponse(
+      "**/overview",
+      ({ health, cells }) => (health.cluster_id = cells[0].cluster_id = "0".repeat(32)),
+    );
     await routeResponse("**/v1/decisions?*", (decisions) => {
       for (const decision of decisions)
         Object.assign(decision, { sequence: decision.sequence + 1000, reason: "old log" });

@@ -3,6 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
+import { basename } from "node:path";
 import { after, before } from "node:test";
 
 import { chromium } from "playwright-core";
@@ -14,14 +15,18 @@ export const TIMEOUT_MS = 60_000;
 export const TABLET_SIZE = { width: 768, height: 1024 };
 export const PHONE_SIZE = { width: 360, height: 740 };
 const DESKTOP_SIZE = { width: 1280, height: 800 };
+const DEV_OPTIONS = {
+  "cells.test.js": ["--cells"],
+  "contacts.test.js": ["--neighbours", 10],
+  "floor.test.js": [],
+};
 
 export let browser, callApi, cluster, page;
 export const pageErrors = [];
 
 before(async () => {
   // The changing neighbours of a revoked robot slow down too, so counts by mode are exact only without any.
-  const neighbourCount = process.argv[1].endsWith("contacts.test.js") ? 10 : 0;
-  cluster = await startCluster(180, process.argv[1].endsWith("floor.test.js") ? undefined : neighbourCount);
+  cluster = await startCluster(180, DEV_OPTIONS[basename(process.argv[1])] ?? ["--neighbours", 0]);
   callApi = await createApiClient(cluster);
   browser = await chromium.launch({
     executablePath: execSync("command -v chromium").toString().trim(),

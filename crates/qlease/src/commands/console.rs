@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use qlease_config::FleetConfig;
+use qlease_config::{ConfigFile, FleetConfig};
 use qlease_console::{AccessToken, Console, LocalAddress, ProxyOptions, PublicOrigin};
 use qlease_monitoring::listen_for_shutdown;
 

@@ -32,7 +32,6 @@ import { createField, createForm, createSelect, createSelectorFields } from "../
 import { createPageLinks, formatRange } from "../paging.js";
 import { createPermissionNote, getPermissions } from "../permissions.js";
 import { MODE_NAMES } from "../plot.js";
-import { dimIfStale } from "../refresh.js";
 
 const LISTED_ZONE_COUNT_MAX = 4;
 /** @type {Record<string, Record<string, string>>} The actions for an enrolled robot, by its status. */
@@ -89,7 +88,7 @@ export const createRobotListPage = ({ parameters }) => ({
         ...createRobotColumns(robots),
         Status({ id, status, cell }) {
           const badge = silentCells.some(({ name }) => name === cell)
-            ? dimIfStale(true, createBadge(`last seen ${status}`, "unknown"))
+            ? createBadge(`last seen ${status}`, "unknown")
             : createBadge(status);
           return clonedIds.has(id) ? createRow(badge, createBadge("cloned key", "error")) : badge;
         },

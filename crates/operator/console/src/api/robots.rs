@@ -164,7 +164,7 @@ async fn explain_robot(
                 "duplicate_key"
             },
             message: format!("The {duplicate}."),
-            next_step: "Inspect each robot, and revoke or retire the wrong one.".into(),
+            next_step: "Inspect each robot. Revoke the wrong one, and then retire it.".into(),
         });
     explanation.findings.splice(..0, findings);
     let failures = location.failures.into_iter();

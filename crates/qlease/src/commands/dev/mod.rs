@@ -13,7 +13,7 @@ use std::{env, fs};
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
 use qlease_cluster::{ChildProcess, Node};
-use qlease_config::{FileAccess, FleetConfig, write_toml};
+use qlease_config::{ConfigFile, FileAccess, FleetConfig, write_toml};
 use qlease_console::{AccessToken, Console, ConsoleError};
 use qlease_monitoring::listen_for_shutdown;
 use tokio::time::{sleep, timeout};
