@@ -67,6 +67,12 @@ pub(crate) struct Operation {
     #[serde(skip)]
     signed_digests: BTreeSet<DecisionDigest>,
     pub(crate) report: Option<Arc<ChangeReport>>,
+    /// The last attempt in each cell. There is a `report` once all have ended one.
+    #[serde(skip)]
+    parts: Vec<Option<PartResult>>,
+    /// Whether it has waited for a named cell. A long outage adds any number of such operations.
+    #[serde(skip)]
+    is_delayed_by_cell: bool,
     replaced_by: Option<String>,
     #[serde(skip)]
     unsigned_plan: Option<Arc<FleetPlan>>,
@@ -75,6 +81,12 @@ pub(crate) struct Operation {
     pub(crate) is_success_reported: bool,
     #[serde(skip)]
     update_time: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct PartResult {
+    report: Arc<ChangeReport>,
+    is_resending: bool,
 }
 
 /// The part of an operation that never changes.
@@ -216,14 +228,44 @@ impl Operation {
         }
     }
 
-    /// Verifying the IDs of a revocation can add decisions, and a cell can drop its own.
     fn set_decisions(&mut self, change: &FleetChange) {
         self.digests = change.compute_digests();
         self.signed_digests.extend(&self.digests);
         let cells = (change.iter_decisions()).filter_map(|(client, _)| client.get_cell_name());
-        let previous = std::mem::take(&mut self.cell_progress);
-        (self.cell_progress)
-            .extend(cells.map(|cell| (cell.clone(), previous.get(cell).copied().flatten())));
+        self.cell_progress = cells.map(|cell| (cell.clone(), None)).collect();
+        self.is_delayed_by_cell = self.is_resending && !self.cell_progress.is_empty();
+    }
+
+    fn set_part_result(&mut self, index: usize, result: PartResult) {
+        let digests = result
+            .report
+            .decisions
+            .iter()
+            .map(|decision| decision.digest);
+        self.signed_digests.extend(digests);
+        self.parts[index] = Some(result);
+        let parts: Option<Vec<_>> = self.parts.iter().map(Option::as_ref).collect();
+        let Some(parts) = parts else { return };
+        let report = match parts[..] {
+            [part] => part.report.clone(),
+            _ => {
+                let reports = parts.iter().map(|part| ChangeReport::clone(&part.report));
+                ChangeReport::join_cells(reports.collect()).into()
+            }
+        };
+        self.is_resending = parts.iter().any(|part| part.is_resending);
+        self.is_delayed_by_cell |= self.is_resending && !self.cell_progress.is_empty();
+        // Verifying the IDs of a revocation can add decisions, and a cell can drop its own.
+        self.digests = report
+            .decisions
+            .iter()
+            .map(|decision| decision.digest)
+            .collect();
+        self.cell_progress.retain(|name, _| {
+            (report.decisions.iter()).any(|decision| decision.cell.as_ref() == Some(name))
+        });
+        self.state = OperationState::Reported(report.state);
+        (self.report, self.update_time) = (Some(report), Instant::now());
     }
 
     fn new(preview: Preview, state: OperationState) -> Self {
@@ -238,6 +280,8 @@ impl Operation {
             cell_progress: BTreeMap::new(),
             signed_digests: BTreeSet::new(),
             report: None,
+            parts: Vec::new(),
+            is_delayed_by_cell: false,
             replaced_by: None,
             unsigned_plan: None,
             update_time: Instant::now(),

@@ -113,6 +113,19 @@ impl FleetChange {
         self.keeps_failure = true;
     }
 
+    /// Returns one change for each cell, so that each can be resent without waiting for an attempt in
+    /// another. [`ChangeReport::join_cells`] joins their reports.
+    pub fn split_by_cell(mut self) -> Vec<Self> {
+        let other_parts = self.parts.split_off(self.parts.len().min(1));
+        let others = Vec::from_iter(other_parts.into_iter().map(|part| Self {
+            parts: vec![part],
+            omitted_cells: Vec::new(),
+            fleet: self.fleet.clone(),
+            ..self
+        }));
+        [self].into_iter().chain(others).collect()
+    }
+
     /// Does [`Client::discard_change`] for each cell.
     pub fn discard_change(&mut self) -> Result<(), ConfigError> {
         (self.parts.iter_mut()).try_for_each(|(cell, change)| cell.discard_change(change))
@@ -176,15 +189,8 @@ impl FleetChange {
         Some(fleet.sign_change_at(plan, reason, first.decision.created_at))
     }
 
-    fn join_reports(&self, reports: Vec<ChangeReport>) -> ChangeReport {
-        let mut states = Vec::from_iter(reports.iter().map(|report| report.state));
-        states.extend(self.omitted_cells.first().map(|_| ChangeState::Incomplete));
-        let mut joined = ChangeReport {
-            state: join_states(&states),
-            missing_cells: self.omitted_cells.clone(),
-            ..ChangeReport::default()
-        };
-        for ((cell, change), mut report) in self.parts.iter().zip(reports) {
+    fn join_reports(&self, mut reports: Vec<ChangeReport>) -> ChangeReport {
+        for ((cell, change), report) in self.parts.iter().zip(&mut reports) {
             let name = cell
                 .get_cell_name()
                 .filter(|_| report.state != ChangeState::OtherCluster);
@@ -196,7 +202,7 @@ impl FleetChange {
                 report.state.is_pending() && is_open && !change.awaits_other_cell,
             ) {
                 let error = (report.decisions.iter()).find_map(|decision| decision.error.clone());
-                joined.missing_cells.push(MissingCell {
+                report.missing_cells.push(MissingCell {
                     cell: name.clone(),
                     error: error.unwrap_or_default(),
                     is_saved: (report.decisions.iter())
@@ -215,16 +221,13 @@ impl FleetChange {
                     unapplied.message = add_cell_prefix(name, &unapplied.message);
                 }
             }
-            joined.add_report(report);
         }
-        if self.parts.len() > 1 {
-            remove_repeats(&mut joined.not_applied, |id| {
-                (id.id.clone(), id.message.clone())
-            });
-            remove_repeats(&mut joined.corrected_ids, |id| id.given.clone());
-            remove_repeats(&mut joined.unknown_ids, Clone::clone);
-        }
-        joined
+        let omission = (!self.omitted_cells.is_empty()).then(|| ChangeReport {
+            state: ChangeState::Incomplete,
+            missing_cells: self.omitted_cells.clone(),
+            ..ChangeReport::default()
+        });
+        ChangeReport::join_cells(omission.into_iter().chain(reports).collect())
     }
 }
 
@@ -296,6 +299,24 @@ async fn finish_transfers(cell: &Client, change: &SignedChange, report: &mut Cha
 }
 
 impl ChangeReport {
+    /// Joins the `reports` of one change in different cells.
+    pub fn join_cells(reports: Vec<Self>) -> Self {
+        let states = Vec::from_iter(reports.iter().map(|report| report.state));
+        let mut joined = Self {
+            state: join_states(&states),
+            ..Self::default()
+        };
+        (reports.into_iter()).for_each(|report| joined.add_report(report));
+        if states.len() > 1 {
+            remove_repeats(&mut joined.not_applied, |id| {
+                (id.id.clone(), id.message.clone())
+            });
+            remove_repeats(&mut joined.corrected_ids, |id| id.given.clone());
+            remove_repeats(&mut joined.unknown_ids, Clone::clone);
+        }
+        joined
+    }
+
     /// Adds everything but the state of `other`.
     fn add_report(&mut self, other: Self) {
         let Self {

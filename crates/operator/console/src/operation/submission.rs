@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use futures::future::join_all;
 use qlease_client::{
     ChangeReport, ChangeState, Client, EntryResult, Fleet, FleetChange, Progress, add_cell_prefix,
 };
@@ -12,7 +13,7 @@ use qlease_registry::{DecisionDigest, SignedDecision};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
-use super::{Operation, OperationState, OperationTable, Preview};
+use super::{Operation, OperationState, OperationTable, PartResult, Preview};
 
 /// The pause between two attempts. An attempt retries by itself until it times out.
 const RESEND_DELAY: Duration = Duration::from_millis(100);
@@ -68,7 +69,8 @@ pub(crate) async fn resend_kept_changes(
             .collect();
         let held_changes: Vec<_> = operations
             .iter()
-            .filter_map(|operation| describe_held_change(operation, &kept_digests))
+            .flat_map(|operation| operation.parts.iter().flatten())
+            .filter_map(|part| describe_held_change(&part.report, &kept_digests))
             .collect();
         let known_digests: BTreeSet<_> = operations
             .into_iter()
@@ -124,10 +126,9 @@ pub(crate) fn dismiss_operation(operation: &Operation, fleet: &Fleet) -> Result<
 
 /// Describes a change that the console cannot finish without an operator.
 fn describe_held_change(
-    operation: &Operation,
+    report: &ChangeReport,
     kept_digests: &BTreeSet<DecisionDigest>,
 ) -> Option<String> {
-    let report = operation.report.as_ref()?;
     if report.state == ChangeState::NeedsConfirmation
         && (report.decisions.iter()).all(|decision| decision.storage_error.is_some())
     {
@@ -172,7 +173,7 @@ pub(super) fn describe_failure(report: &ChangeReport) -> String {
     )
 }
 
-async fn submit_until_final(operation: watch::Sender<Operation>, mut signed: FleetChange) {
+async fn submit_until_final(operation: watch::Sender<Operation>, signed: FleetChange) {
     let removes_trust =
         (signed.iter_decisions()).all(|(_, signed)| signed.decision.command.removes_trust());
     let get_bound =
@@ -211,31 +212,46 @@ async fn submit_until_final(operation: watch::Sender<Operation>, mut signed: Fle
             }
         });
     };
-    let report = loop {
-        let report = Arc::new(signed.submit_change(&record_progress).await);
-        let state = OperationState::Reported(report.state);
-        // A change that adds trust must not take effect long after it was reported as not sent.
-        let is_resending = report.state == ChangeState::OutcomeUnknown
-            || report.state == ChangeState::NotSent && removes_trust;
-        operation.send_modify(|operation| {
-            (operation.state, operation.is_resending) = (state, is_resending);
-            operation.set_decisions(&signed);
-            (operation.report, operation.update_time) = (Some(report.clone()), Instant::now());
-        });
-        // The caller has its answer, so nobody may see a later result.
-        signed.keep_failure();
-        let mut decisions = report.decisions.iter();
-        if is_resending {
-            tokio::time::sleep(RESEND_DELAY).await;
-        } else if report.state == ChangeState::NeedsConfirmation
-            && decisions.any(|decision| decision.storage_error.is_none())
-        {
-            // Another process may confirm or discard the saved change.
-            tokio::time::sleep(SCAN_INTERVAL).await;
-        } else {
-            break report;
+    let mut parts = signed.split_by_cell();
+    let part_count = parts.len();
+    operation.send_modify(|operation| operation.parts = vec![None; part_count]);
+    let submit_part = async |(index, part): (usize, &mut FleetChange)| {
+        let mut is_resent = false;
+        // While another cell is pending, this one's failure must outlast a restart.
+        if part_count > 1 {
+            part.keep_failure();
+        }
+        loop {
+            let report = Arc::new(part.submit_change(&record_progress).await);
+            // A change that adds trust must not take effect long after it was reported as not sent.
+            let is_resending = report.state == ChangeState::OutcomeUnknown
+                || report.state == ChangeState::NotSent && removes_trust;
+            let is_held = report.state == ChangeState::NeedsConfirmation
+                && (report.decisions.iter()).any(|decision| decision.storage_error.is_none());
+            let result = PartResult {
+                report,
+                is_resending,
+            };
+            operation.send_modify(|operation| operation.set_part_result(index, result));
+            // The caller has its answer, so nobody may see a later result.
+            part.keep_failure();
+            match (is_resending, is_held) {
+                (true, _) => tokio::time::sleep(RESEND_DELAY).await,
+                // Another process may confirm or discard the saved change.
+                (_, true) => tokio::time::sleep(SCAN_INTERVAL).await,
+                _ => return is_resent,
+            }
+            is_resent = true;
         }
     };
+    let is_resent = (join_all(parts.iter_mut().enumerate().map(submit_part)).await).contains(&true);
+    let report = (operation.borrow().report.clone()).expect("every part has a result");
+    if part_count > 1 && !is_resent && report.state.is_final() {
+        // The next scan of the console or `qlease decision resend` reports a file that remains.
+        parts
+            .iter_mut()
+            .for_each(|part| drop(part.discard_change()));
+    }
     if report.effective_at.is_some() {
         tokio::time::sleep(revocation_bound).await;
     }

@@ -25,9 +25,15 @@ impl OperationTable {
         operation: Operation,
     ) -> Result<watch::Sender<Operation>, ApiError> {
         let mut operations = self.lock_operations();
-        while operations.len() >= OPERATION_COUNT_MAX || count_ids(&operations) >= ID_COUNT_MAX {
-            let index = find_evictable_index(&operations, operation.update_time)
-                .ok_or(ApiError::TooManyOperations(operations.len()))?;
+        while is_full(operations.iter()) {
+            let Some(index) = find_evictable_index(&operations, operation.update_time) else {
+                // The backlog of an unreachable cell must not prevent a revocation in another.
+                let others = (operations.iter()).filter(|other| !other.borrow().is_delayed_by_cell);
+                if is_full(others) {
+                    return Err(ApiError::TooManyOperations(operations.len()));
+                }
+                break;
+            };
             operations.remove(index);
         }
         let sender = watch::Sender::new(operation);
@@ -98,14 +104,14 @@ impl OperationTable {
     }
 }
 
-fn count_ids(operations: &[watch::Sender<Operation>]) -> usize {
-    let operations = operations.iter().map(watch::Sender::borrow);
-    operations
-        .map(|operation| {
-            let preview = &operation.preview;
-            preview.robot_count + preview.not_applied.len() + preview.still_revoked.len()
-        })
-        .sum()
+fn is_full<'a>(operations: impl Iterator<Item = &'a watch::Sender<Operation>>) -> bool {
+    let (mut operation_count, mut id_count) = (0, 0);
+    for operation in operations.map(watch::Sender::borrow) {
+        let preview = &operation.preview;
+        operation_count += 1;
+        id_count += preview.robot_count + preview.not_applied.len() + preview.still_revoked.len();
+    }
+    operation_count >= OPERATION_COUNT_MAX || id_count >= ID_COUNT_MAX
 }
 
 /// Finds the oldest finished operation, or else the oldest preview.
@@ -122,6 +128,22 @@ fn find_evictable_index(operations: &[watch::Sender<Operation>], now: Instant) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn backlog_of_an_unreachable_cell_refuses_no_preview() {
+        let table = OperationTable::default();
+        for _ in 0..=OPERATION_COUNT_MAX {
+            let mut operation = Operation::new(Preview::default(), OperationState::Sending);
+            (operation.is_resending, operation.is_delayed_by_cell) = (true, true);
+            table.add_operation(operation).unwrap();
+        }
+        let preview = Operation::new(Preview::default(), OperationState::Previewed);
+        table.add_operation(preview).unwrap();
+        assert_eq!(
+            table.list_operations(|_| true).len(),
+            OPERATION_COUNT_MAX + 2
+        );
+    }
 
     #[test]
     fn full_table_refuses_an_operation_until_an_idle_one_has_expired() {
