@@ -291,7 +291,13 @@ impl Fleet {
         if !silent_cells.is_empty() {
             unverified_ids = add_unverified_parts(&mut plans, silent_cells);
         }
-        let (notes, parts) = plans.into_parts();
+        let (notes, mut parts) = plans.into_parts();
+        // Only the preview has the short timeout.
+        for (cell, _) in &mut parts {
+            if let Some(original) = self.find_cluster(cell.get_cluster_id()) {
+                cell.clone_from(original);
+            }
+        }
         Ok(FleetPlan {
             unverified_ids,
             missing_cells: list_missing_cells(&failures, true),
