@@ -146,7 +146,8 @@ pub(super) async fn get_overview(
         .iter()
         .flat_map(|snapshot| snapshot.reports.values());
     let cloned_robots = (sites.flat_map(|site| &site.robots))
-        .filter_map(|(id, report)| report.is_key_cloned.then(|| id.clone()));
+        .filter(|(_, report)| report.is_key_cloned)
+        .map(|(id, _)| id.clone());
     let duplicates = state.duplicates.borrow().clone();
     let listed_duplicates = duplicates.iter().take(LISTED_DUPLICATE_COUNT_MAX);
     let list_warnings = |cell: &Arc<Cell>| {
