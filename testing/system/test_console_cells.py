@@ -8,7 +8,7 @@ import urllib.request
 from collections.abc import Iterator
 from typing import Any
 
-from .harness import Cells, Console, Operator, Sandbox, wait_until
+from .harness import Cells, Console, Operator, Sandbox, assert_holds, wait_until
 from .harness.assertions import assert_figure
 from .harness.http import OPENER, send_http_request
 
@@ -240,6 +240,25 @@ def test_approval_checks_every_cell_and_a_duplicate_raises_an_alert(cells: Cells
     wait_until(lambda: submit_preview(console, preview)[0] == 200, "both are revoked")
     south.submit_change("robot retire s-9")
     wait_until(lambda: not read_api(console, "/overview")["duplicates"], "the alerts end")
+
+
+def test_moved_robot_is_listed_once_and_raises_no_alert(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    console = Console(cells)
+    change = {"action": "move", "site": "south", "zones": ["dock"]}
+    preview = read_api(console, "/operations", {"selector": {"ids": ["n-1"]}, "change": change})
+    assert submit_preview(console, preview)[0] == 200
+
+    def list_records(query: str) -> list[tuple[str, str]]:
+        robots = read_api(console, f"/robots?search=n-1{query}")["robots"]
+        return [(robot["cell"], robot["status"]) for robot in robots]
+
+    wait_until(lambda: list_records("") == [("south", "active")], "the search shows the move")
+    assert list_records("&cell=north") == [("north", "departed")]
+    assert read_api(console, "/robots/n-1")["robot"]["cell"] == "south"
+    assert_holds(lambda: not read_api(console, "/overview")["duplicates"], "no alert", 2)
+    assert submit_preview(console, preview_change(console, ids=["n-1"]))[0] == 200
+    assert list_revoked_ids(cells["south"]) == ["n-1"]
 
 
 def test_shared_console_starts_without_a_cell_and_never_adds_trust(sandbox: Sandbox) -> None:

@@ -390,7 +390,7 @@ components:
         data_loss: { type: [string, "null"] }
     Names: { type: array, items: { type: string } }
     Labels: { type: object, additionalProperties: { type: string } }
-    RobotStatus: { enum: [unenrolled, active, revoked, retired] }
+    RobotStatus: { enum: [unenrolled, active, revoked, retired, incoming, departed] }
     Mode:
       enum: [normal, conservative, not_enforcing, silent, unknown]
       description: Without a recent report, a robot is silent if it is active and all gateways of its site answer, and otherwise unknown.

@@ -19,7 +19,7 @@ const REFRESH_DELAY: Duration = Duration::from_millis(500);
 const DECISION_COUNT_MAX: u64 = 200;
 
 type Members = BTreeMap<RobotId, Arc<RobotRecord>>;
-/// Retired and blocked IDs have no site.
+/// Retired and blocked IDs have no site, and neither have the records of a move between cells.
 type MemberTable = BTreeMap<Option<SiteId>, Members>;
 
 #[derive(Clone, Debug, Default)]
@@ -45,6 +45,12 @@ impl RegistryCache {
 
     pub(crate) fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &Arc<RobotRecord>)> {
         self.members.values().flatten()
+    }
+
+    /// Returns whether the cell has a record of `id` that is not only that of a move.
+    pub(crate) fn owns_id(&self, id: &RobotId) -> bool {
+        let mut records = self.members.values().filter_map(|members| members.get(id));
+        records.any(|record| !record.status.is_of_transfer())
     }
 
     /// Changes nothing if it fails.
@@ -115,7 +121,11 @@ fn add_members(members: &mut MemberTable, records: Vec<(RobotId, RobotRecord)>) 
         // The target of a decision may be a site or an unknown ID, which has no record.
         if record.version > 0 {
             members
-                .entry(record.get_site_id())
+                .entry(
+                    record
+                        .get_site_id()
+                        .filter(|_| !record.status.is_of_transfer()),
+                )
                 .or_default()
                 .insert(id, record.into());
         }

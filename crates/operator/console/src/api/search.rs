@@ -177,7 +177,13 @@ fn find_matches<'a>(
         let filter = selector.create_filter(&registry.site_directory)?;
         let is_match = filter.create_predicate();
         let mut add_robot = |id, record: &'a Arc<RobotRecord>| {
-            if is_unconditional || is_match(id, record) {
+            // As in `qlease robot list`, the record of a move is omitted if a cell owns the robot.
+            let is_superseded = || {
+                record.status.is_of_transfer()
+                    && copies.iter().any(|copy| copy.registry.owns_id(id))
+            };
+            if (is_unconditional || is_match(id, record)) && !(copies.len() > 1 && is_superseded())
+            {
                 matches.push(Match { copy, id, record });
             }
         };
