@@ -1,4 +1,4 @@
-# Fresher leases at 1,000 sites, and faster distrust in an incident
+# Fresher leases at 1,000 sites, and an attempt at faster distrust
 
 ## The packet budget
 
@@ -29,7 +29,7 @@ A revocation waited up to 250 ms for its block, because [each version costs a th
 |---|---|
 | Commit without pacing, and attest every third height | An earlier prototype gave 240 ms. It changes R1, and a burst's last version needs a timer. |
 | Send notices for pending revocations | Not built. It could beat consensus, but a rejected decision would slow its robots. |
-| **Pace blocks at 90 ms if the log's suite is delegated** | No rule changes. ML-DSA keeps 250 ms. |
+| [Pace blocks at 90 ms](../experiments/short-version-interval/README.md) if the log's suite is delegated | No rule changes. Built, and undone. |
 
 The burst's figures in virtual time, on seeds 1 to 3, at 250 and at 100 ms. The radio case is `tenth-of-radio` on a whole channel.
 
@@ -39,5 +39,10 @@ The burst's figures in virtual time, on seeds 1 to 3, at 250 and at 100 ms. The 
 | `thin-uplink` | 340 to 350; 197 to 222 | 1,012 to 1,024; 864 to 877 | 91 to 100; 95 to 104 | 948 to 977; 998 to 1,027 |
 | Radio | 356 to 385; 216 to 241 | 1,016 to 1,028; 867 to 885 | 81 to 86; 84 to 92 | 1,094 to 1,155; 1,134 to 1,211 |
 
-No robot slowed. The cost is 3 to 5% of airtime in an incident, for the further headers. 100 ms left no margin to the target of 250, so I chose 90.
-More versions also mean more updates, so a thin uplink now gets those over 1 KiB as one [download](grant-downloads.md).
+No robot slowed, and at 90 ms `incident` had 226 to 255 ms on ten further seeds. I took 3 to 5% of airtime for the whole cost, but had measured it on a
+whole channel. On a tenth of it, `tenth-of-radio` needed 979 to 1,109 µs instead of 912 to 932 on three seeds, and one collapsed: 17% limited time and 1.5% without
+a lease. The 22 headers of a renewal add a fourth frame, and notices no longer share frames. So the interval is 250 ms again, and **the target of 250 ms is missed** at about 370.
+
+Robots pay for every version, so only notices that need no version can meet both targets. That leaves notices for pending revocations.
+
+One part stayed: a thin uplink gets updates over 1 KiB as one [download](grant-downloads.md).

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use qlease_consensus::Message;
-use qlease_core::{MonotonicTime, ReplicaId, SignatureSuite};
+use qlease_core::{MonotonicTime, ReplicaId};
 
 use super::context::Context;
 use super::evidence::Violation;
@@ -113,13 +113,12 @@ impl Agreement {
     pub(super) fn delay_next_block(
         &mut self,
         now: MonotonicTime,
-        suite: SignatureSuite,
         changed_site_count: usize,
         decision_count: usize,
     ) {
         self.peers_ready_at =
             now + DECISION_DURATION_MAX * decision_count.min(PAYLOAD_DECISION_COUNT_MAX) as u32;
-        self.pacer.record_commit(now, suite, changed_site_count > 0);
+        self.pacer.record_commit(now, changed_site_count > 0);
     }
 
     pub(super) fn poll_timeout(&self, log: &Log) -> Option<MonotonicTime> {

@@ -60,7 +60,6 @@ impl Ledger {
         let Some(batch) = stored else {
             return Ok(false);
         };
-        let suite = log.state.registry.get_trust_bundle().suite;
         if batch.epoch != batch.first_epoch {
             self.enter_log_epoch(batch.epoch)?;
             // A replica that is catching up must not send its peers their own history.
@@ -74,7 +73,7 @@ impl Ledger {
             }
         }
         self.agreement
-            .delay_next_block(now, suite, batch.versions.len(), batch.decisions.len());
+            .delay_next_block(now, batch.versions.len(), batch.decisions.len());
         self.context.events.push_back(LedgerEvent::Stored {
             height: batch.height,
             decision_count: batch.decisions.len(),
