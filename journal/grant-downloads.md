@@ -33,6 +33,9 @@ with a version each; with two, the part that was already downloaded would be rep
 The attester answers, from its own copy of each site. The ledger is busiest during an import, and can wait for its disk. The copy costs about
 170 bytes for each robot, and replaces the retained updates, which already duplicated every site of up to 4,096 robots.
 
+A change of zones alters the grants of running robots, so it cannot wait. A chunk therefore omits the robot and key where the gateway has them, and groups the
+indexes with equal zones and versions. For 2,000 such robots that is under 1 kB instead of 115 kB. With it, an admission of 10,000 robots behind 2 Mbit/s slowed no agent.
+
 ## Pacing
 
 One chunk is in flight, and its size follows the last one's delay. That bounds the queue without an estimate of the capacity. It also solves the
@@ -55,9 +58,13 @@ A restarted gateway of 4,000 robots, in virtual time, without the bytes of attes
 With real processes, two gateways behind 2 Mbit/s and router queues of 50 and 250 ms, an import of 10,000 robots and a revocation of one of them
 slowed none of four agents (one run each). The site received 2.2 MB in 20 s, of which the idle feeds are about 1 MB.
 
+Two replicas that sent false updates of 4 KiB or 1 MB in place of each chain value slowed none of 200 robots behind 2 Mbit/s with a 50 ms queue. The slowest renewal
+took 158 ms in both runs.
+
 ## Limits
 
-- Running robots wait for every changed grant below the highest index in use. That includes a change of most robots' zones, and an import into
-  the indexes of retired robots. For two gateways behind 2 Mbit/s, each 1,000 such grants take 0.5 s. Sending only the changed fields would shorten the first case.
+- Running robots wait for every changed grant below the highest index in use, as after an import into the indexes of retired robots. For two
+  gateways behind 2 Mbit/s, each 1,000 such grants take 0.5 s by their bytes.
 - An update over 4 KiB costs a round trip to the nearest replica, and its removal notices wait for the certificate.
 - A replica that has restarted since the gateway's version sends every grant.
+- A replica that keeps closing its connection costs a handshake each time, which no budget counts.

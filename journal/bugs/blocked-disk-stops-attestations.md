@@ -20,4 +20,6 @@
   No run violated P1 to P4, but neither variant was kept. One revocation still stops both sites, and the reference workload removes trust about every 3 s.
   The strict variant also stops during a long block without a revocation. The lenient one weakens R8 by its design, because it ignores a revocation that a peer
   announces or that waits behind a full quota. No run showed that. Both contradict the documented stop after 3 s, which `r8_replica_blocked_in_fsync_stops_attesting_and_resumes` requires.
+- **Not built:** A blocked replica could keep attesting a site while three peers' heartbeats say that it is not overdue, because one of them is correct and reads its revocations.
+  That would keep the other sites. But a revocation that reached only the blocked replicas would stop nothing, which also weakens R8, and storage that all replicas share leaves no such peer.
 - **Test:** `slow_disk_delays_no_attestation` in `crates/server/replica/tests/runtime.rs`, expected to fail.

@@ -9,4 +9,4 @@
 - **Fix:** Replicas send no update over 4 KiB, and gateways [download](../grant-downloads.md) larger ones. Updates lost their own credit, and a
   frame over 8 KiB that was not requested suspends its feed as soon as its length arrives.
 - **Test:** `replica_that_skipped_an_import_cannot_send_a_burst_of_false_updates` and `large_frame_with_an_uncommitted_update_closes_its_feed`
-  in `crates/server/gateway/tests/core/budgets.rs`.
+  in `crates/server/gateway/tests/core/budgets.rs`, and `test_false_updates_of_two_replicas_slow_no_robot` in `testing/system/test_site_uplink.py`.

@@ -14,7 +14,7 @@
 - **Measured, not built:** pacing in the client. Separate imports of 300 or 500 robots, at 300 robots a second, enrolled 10,000 in 33 s without ending a lease.
   But a client does not know a site's uplink, so 100,000 robots would take 330 s in every running site, against a target of 30 s.
 - **Fix:** The gateway [downloads one copy in chunks](../grant-downloads.md), and serves the running robots after the first.
-- **Test:** `test_large_import_slows_no_robot` in `testing/system/test_slow_links.py`.
+- **Test:** `test_large_import_and_admission_slow_no_robot` in `testing/system/test_slow_links.py`.
 
 | Imported robots | Without a lease before | With shards |
 |--:|--:|--:|

@@ -110,6 +110,25 @@ def test_rotations_with_two_byzantine_replicas_slow_no_robot(cluster: RoutedClus
             assert_figure("bytes during a rotation", cluster.read_received_size() - initial_size)
 
 
+@pytest.mark.parametrize("behaviour", ["send_false_updates", "send_huge_frames"])
+def test_false_updates_of_two_replicas_slow_no_robot(
+    cluster: RoutedCluster, behaviour: str
+) -> None:
+    start_site(cluster, 15)
+    for replica in cluster.replicas[:2]:
+        replica.kill_process()
+        replica.command[0] = f"{QLEASE}-chaos"
+        replica.command += (
+            f"--behaviours={behaviour}",
+            f"--start-at={time.time() + LEAD_TIME_S + 2}",
+        )
+        replica.start_process()
+    with run_fleet(cluster):
+        pass
+    for gateway in cluster.gateways:
+        assert set(re.findall(r"replica=(.) .*is suspended", gateway.read_log())) == {"0", "1"}
+
+
 @pytest.mark.skipif("QLEASE_UPLINK_FLOOD" not in os.environ, reason="runs only on request")
 def test_two_flooding_replicas_slow_no_robot(cluster: RoutedCluster) -> None:
     start_site(cluster, 40)

@@ -168,23 +168,24 @@ def test_feeds_carry_import_after_route_loss(cluster: RoutedCluster) -> None:
 
 @pytest.mark.cores(2)
 @pytest.mark.parametrize("queue_ms", [50, 250])
-def test_large_import_slows_no_robot(cluster: RoutedCluster, queue_ms: int) -> None:
+def test_large_import_and_admission_slow_no_robot(cluster: RoutedCluster, queue_ms: int) -> None:
     gateways = cluster.create_gateways(2)
     for gateway in gateways:
         gateway.start_process()
     agents = cluster.start_agents(*(f"observer-{index}" for index in range(4)))
     wait_for_full_speed(agents, 3)
     cluster.limit_latency(2, queue_ms)
-    start_size = cluster.read_received_size()
+
+    def has_all_grants() -> bool:
+        return all(gateway.read_metric("qlease_gateway_grants") == 10_003 for gateway in gateways)
+
     with ThreadPoolExecutor() as executor:
-        measurement = executor.submit(measure_limits, agents, 20)
+        measurement = executor.submit(measure_limits, agents, 25)
         cluster.import_robots(list_robot_ids(10_000))
         # This grant is among the last that the gateways download.
         cluster.submit_change("robot revoke amr-09990")
+        wait_until(has_all_grants, "all grants", 20)
+        cluster.submit_change("robot admit --site north --status active --to-zone aisle")
+        assert not measurement.done()
         limited_s, description = measurement.result()
     assert limited_s == 0, description
-    wait_until(
-        lambda: all(gateway.read_metric("qlease_gateway_grants") == 10_003 for gateway in gateways),
-        "all grants",
-    )
-    print(f"received {cluster.read_received_size() - start_size} bytes")

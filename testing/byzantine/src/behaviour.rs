@@ -63,6 +63,10 @@ pub enum Behaviour {
     FloodMessages,
     /// Truncates, extends or damages every fourth frame.
     MalformMessages,
+    /// Replaces each chain value with a false update of the largest permitted size.
+    SendFalseUpdates,
+    /// Replaces each chain value with a false update of 1 MB.
+    SendHugeFrames,
     /// Proposes only empty blocks.
     ProposeEmptyBlocks,
     /// Turns every vote into a nil vote.

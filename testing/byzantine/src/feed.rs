@@ -6,9 +6,11 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::chain::{CHAIN_LENGTH_MAX, HashChain};
 use qlease_core::feed::datagram::ChainTag;
-use qlease_core::feed::{FeedMessage, SiteUpdate};
+use qlease_core::feed::delta::ZoneChange;
+use qlease_core::feed::{FeedMessage, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::{
-    ChainCommitment, Digest, Epoch, Grant, RemovalSet, SiteHeader, SiteId, WallTime,
+    ChainCommitment, Digest, Epoch, Grant, GrantIndex, RemovalSet, SiteHeader, SiteId, SiteVersion,
+    WallTime,
 };
 use rand::seq::IndexedRandom;
 
@@ -40,6 +42,8 @@ pub enum FeedReport {
     SiteVersions {
         headers: Vec<SiteHeader>,
         grants: Vec<Grant>,
+        /// Further grants of the last header, as changes of those that were reported before.
+        zone_changes: Vec<ZoneChange>,
     },
 }
 
@@ -91,11 +95,13 @@ impl Feed {
                 Some(FeedReport::SiteVersions {
                     headers: vec![header.clone()],
                     grants: changes.into_values().flatten().collect(),
+                    zone_changes: Vec::new(),
                 })
             }
             FeedMessage::Delta(delta) => Some(FeedReport::SiteVersions {
                 headers: delta.headers.clone(),
                 grants: delta.grants.clone(),
+                zone_changes: delta.zone_changes.clone(),
             }),
             FeedMessage::Attestation {
                 header_hash,
@@ -181,6 +187,19 @@ impl Feed {
             {
                 *time = signer.sign_time(*nonce_root, time.time - LARGE_TIME_ERROR);
             }
+            FeedMessage::Extension(_) if behaviours.begin_action(Behaviour::SendFalseUpdates) => {
+                message = self.create_false_update(UPDATE_SIZE_MAX);
+            }
+            FeedMessage::Extension(_) if behaviours.begin_action(Behaviour::SendHugeFrames) => {
+                message = self.create_false_update(1_000_000);
+            }
+            FeedMessage::Update(_)
+                if behaviours
+                    .find_settings(Behaviour::SendFalseUpdates)
+                    .is_some() =>
+            {
+                return None;
+            }
             FeedMessage::Attestation { .. } | FeedMessage::Extension(_) => {
                 message = self
                     .forge_chain_message(behaviours, signer)
@@ -207,6 +226,7 @@ impl Feed {
             }
             FeedMessage::Delta(delta) if behaviours.begin_action(Behaviour::FalseHistory) => {
                 delta.grants.pop();
+                delta.zone_changes.pop();
                 delta.deletions = RemovalSet::default();
             }
             FeedMessage::Delta(_)
@@ -231,6 +251,16 @@ impl Feed {
             expiry: attested.expiry,
             emitted_at: now,
         }
+    }
+
+    /// Creates an update of almost `size` bytes. Its version rises, so that only its volume is suspicious.
+    fn create_false_update(&self, size: usize) -> FeedMessage {
+        let header = SiteHeader {
+            version: SiteVersion(self.attested.map_or(0, |attested| attested.expiry.0)),
+            ..SiteHeader::create_initial(self.site)
+        };
+        let changes = vec![(GrantIndex(0), None); size / 5 - 20];
+        FeedMessage::Update(SiteUpdate { header, changes })
     }
 
     /// For half of the headers, `sign_future_expiry` signs one chain and releases it too fast.

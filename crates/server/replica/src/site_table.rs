@@ -1,15 +1,17 @@
 //! A copy of one site's grants, from which the attester answers gateways without waiting for the ledger.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use borsh::BorshSerialize;
 use qlease_core::feed::delta::{
     DELTA_HEADER_COUNT_MAX, DELTA_REMOVAL_COUNT_MAX, DELTA_TARGET_SIZE_MAX, DeltaRequest,
-    DeltaSuffix, SiteDelta,
+    DeltaSuffix, SiteDelta, ZoneChange,
 };
 use qlease_core::feed::{FeedMessage, SiteUpdate};
-use qlease_core::{Grant, GrantIndex, GrantTree, MonotonicTime, SiteHeader, SiteVersion};
+use qlease_core::{
+    Grant, GrantIndex, GrantTree, MonotonicTime, RemovalSet, SiteHeader, SiteVersion,
+};
 
 /// A delta has every missed header of this period, in which robots got the leases and proofs that they
 /// still hold (R10). It has older ones only while they fit its target size.
@@ -23,6 +25,8 @@ pub struct SiteTable {
     tree: GrantTree,
     grants: Vec<Option<Grant>>,
     change_versions: Vec<SiteVersion>,
+    /// The version since which each index has had its robot and key.
+    holder_versions: Vec<SiteVersion>,
 }
 
 impl SiteTable {
@@ -46,6 +50,12 @@ impl SiteTable {
                 // A table that was loaded does not know since when the skipped indexes are empty.
                 self.grants.resize(index + 1, None);
                 self.change_versions.resize(index + 1, header.version);
+                self.holder_versions.resize(index + 1, header.version);
+            }
+            let [previous_holder, holder] = [&self.grants[index], &grant]
+                .map(|grant| grant.as_ref().map(|grant| (&grant.robot, grant.key_hash)));
+            if previous_holder != holder {
+                self.holder_versions[index] = header.version;
             }
             (self.grants[index], self.change_versions[index]) = (grant, header.version);
         }
@@ -96,15 +106,26 @@ impl SiteTable {
             .filter(|(index, version)| **version > request.known.get_version(*index))
             .map(|(index, _)| index)
             .peekable();
-        let (mut deletions, mut grants) = (Vec::new(), Vec::new());
+        let (mut deletions, mut grants, mut zone_changes) =
+            (Vec::new(), Vec::new(), BTreeMap::new());
         let mut suffix = DeltaSuffix::EmptyFrom(GrantIndex(index_count as u32));
         while let Some(index) = changed_indexes.next() {
             let Some(grant) = &self.grants[index.0 as usize] else {
                 deletions.push(index);
                 continue;
             };
-            size += measure_size(grant);
-            grants.push(grant.clone());
+            if self.holder_versions[index.0 as usize] <= request.known.get_version(index) {
+                let key = (&grant.zones, grant.version);
+                let indexes = zone_changes.entry(key).or_insert_with(|| {
+                    size += measure_size(&(key, [index].into_iter().collect::<RemovalSet>()));
+                    Vec::new()
+                });
+                size += size_of_val(&index);
+                indexes.push(index);
+            } else {
+                size += measure_size(grant);
+                grants.push(grant.clone());
+            }
             if size >= target_size && changed_indexes.peek().is_some() {
                 let (mut proof, mut levels) = (self.tree.create_proof(index), 0..);
                 (proof.siblings)
@@ -113,8 +134,16 @@ impl SiteTable {
                 break;
             }
         }
+        let zone_changes = zone_changes
+            .into_iter()
+            .map(|((zones, version), indexes)| ZoneChange {
+                zones: zones.clone(),
+                version,
+                indexes: indexes.into_iter().collect(),
+            });
         Some(SiteDelta {
             headers,
+            zone_changes: zone_changes.collect(),
             deletions: deletions.into_iter().collect(),
             grants,
             suffix,

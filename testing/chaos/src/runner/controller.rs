@@ -98,9 +98,14 @@ impl Controller {
                 .select_fault(fault_index)
                 .add_count(&key, count),
             ReplicaReport::Statement(statement) => self.signatures.lock().add_statement(statement),
-            ReplicaReport::Feed(FeedReport::SiteVersions { headers, grants }) => {
-                self.signatures.lock().add_site_versions(headers, grants)
-            }
+            ReplicaReport::Feed(FeedReport::SiteVersions {
+                headers,
+                grants,
+                zone_changes,
+            }) => self
+                .signatures
+                .lock()
+                .add_site_versions(headers, grants, &zone_changes),
             ReplicaReport::Feed(FeedReport::Attestation {
                 header_hash,
                 epoch,

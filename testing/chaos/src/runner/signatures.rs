@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use qlease_checker::{GrantSpan, PooledAttestation, Promise, SignaturePool};
 use qlease_consensus::{Statement, Step};
+use qlease_core::feed::delta::ZoneChange;
 use qlease_core::{
     Digest, Epoch, Grant, Height, ReplicaId, RobotId, SiteHeader, SiteId, SiteVersion, WallTime,
 };
@@ -37,10 +38,33 @@ impl SignatureLog {
         }
     }
 
-    pub(super) fn add_site_versions(&mut self, headers: Vec<SiteHeader>, grants: Vec<Grant>) {
+    pub(super) fn add_site_versions(
+        &mut self,
+        headers: Vec<SiteHeader>,
+        mut grants: Vec<Grant>,
+        zone_changes: &[ZoneChange],
+    ) {
         let Some(&SiteHeader { site, version, .. }) = headers.last() else {
             return;
         };
+        if !zone_changes.is_empty() {
+            let mut earlier = Vec::from_iter(self.grants.iter().filter_map(
+                |(key, (grant, first_version))| {
+                    (key.1 == site && *first_version <= version).then_some((first_version, grant))
+                },
+            ));
+            earlier.sort_by_key(|(first_version, _)| **first_version);
+            let holders = HashMap::<_, _>::from_iter(
+                earlier.into_iter().map(|(_, grant)| (grant.index, grant)),
+            );
+            for change in zone_changes {
+                let changed = change
+                    .indexes
+                    .iter()
+                    .filter_map(|index| holders.get(&index));
+                grants.extend(changed.map(|grant| change.apply_to(grant)));
+            }
+        }
         for grant in grants {
             let (_, first_version) = self
                 .grants

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 
 use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
-use crate::{Grant, GrantIndex, MerkleProof, RemovalSet, SiteHeader, SiteVersion};
+use crate::{Grant, GrantIndex, MerkleProof, RemovalSet, SiteHeader, SiteVersion, ZoneSet};
 
 /// The most headers in a [`SiteDelta`].
 pub const DELTA_HEADER_COUNT_MAX: usize = 256;
@@ -86,11 +86,48 @@ pub struct SiteDelta {
     pub headers: Vec<SiteHeader>,
     /// The changed indexes of the prefix that have no grant.
     pub deletions: RemovalSet,
-    /// The changed grants of the prefix, in index order.
+    /// The changed grants of the prefix whose robots and keys the gateway has.
+    pub zone_changes: Vec<ZoneChange>,
+    /// The other changed grants of the prefix, in index order.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, { LEAF_COUNT_MAX as usize }>")]
     pub grants: Vec<Grant>,
     /// What follows the prefix.
     pub suffix: DeltaSuffix,
+}
+
+impl SiteDelta {
+    /// Finds the highest index with a changed grant.
+    pub fn find_last_grant_index(&self) -> Option<GrantIndex> {
+        let indexes = self
+            .zone_changes
+            .iter()
+            .flat_map(|change| change.indexes.iter());
+        indexes
+            .chain(self.grants.last().map(|grant| grant.index))
+            .max()
+    }
+}
+
+/// The new zones and version of some grants, which are otherwise unchanged.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ZoneChange {
+    /// [`Grant::zones`].
+    pub zones: ZoneSet,
+    /// [`Grant::version`].
+    pub version: u64,
+    /// The grants' indexes.
+    pub indexes: RemovalSet,
+}
+
+impl ZoneChange {
+    /// Returns `grant` after this change.
+    pub fn apply_to(&self, grant: &Grant) -> Grant {
+        Grant {
+            zones: self.zones.clone(),
+            version: self.version,
+            ..grant.clone()
+        }
+    }
 }
 
 /// The indexes after the prefix of a [`SiteDelta`].
@@ -98,7 +135,7 @@ pub struct SiteDelta {
 pub enum DeltaSuffix {
     /// No grant has this index or a higher one, so the gateway now has the whole version.
     EmptyFrom(GrantIndex),
-    /// The prefix ends with the last of the grants. These are the right siblings of its proof.
+    /// The prefix ends with the last changed grant. These are the right siblings of its proof.
     Subtrees(MerkleProof),
 }
 

@@ -31,6 +31,7 @@ fn create_delta(headers: Vec<SiteHeader>, grants: Vec<Grant>) -> FeedMessage {
     FeedMessage::Delta(SiteDelta {
         headers,
         deletions: (0..LEAF_COUNT_MAX).map(GrantIndex).collect(),
+        zone_changes: Vec::new(),
         grants,
         suffix: DeltaSuffix::EmptyFrom(GrantIndex(0)),
     })

@@ -291,6 +291,7 @@ impl ScriptedSite {
                 .filter(|index| !self.grants.contains_key(index))
                 .collect(),
             grants: self.grants.values().cloned().collect(),
+            zone_changes: Vec::new(),
             suffix: DeltaSuffix::EmptyFrom(GrantIndex(end)),
         });
         match codec::encode(&message).len() as u32 {

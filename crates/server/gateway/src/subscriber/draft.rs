@@ -18,8 +18,8 @@ pub(super) struct Draft {
     pub(super) header_hash: Digest,
     pub(super) known: KnownVersions,
     tree: Arc<PartialTree>,
-    /// The leaves of `tree`, including the outdated ones.
-    leaves: BTreeMap<GrantIndex, Digest>,
+    /// The grants of `tree`, including the outdated ones.
+    grants: BTreeMap<GrantIndex, Grant>,
     /// What has changed since the last transition.
     unpublished: Option<(Vec<SiteHeader>, GrantChanges)>,
     has_published: bool,
@@ -31,7 +31,7 @@ impl Draft {
             header_hash: SiteHeader::create_initial(site).compute_hash(),
             known: KnownVersions::default(),
             tree: Arc::default(),
-            leaves: BTreeMap::new(),
+            grants: BTreeMap::new(),
             unpublished: None,
             has_published: false,
         }
@@ -71,9 +71,16 @@ impl Draft {
         let mut changes = GrantChanges::new();
         changes.extend(delta.deletions.iter().map(|index| (index, None)));
         changes.extend((delta.grants.into_iter()).map(|grant| (grant.index, Some(grant))));
+        for change in &delta.zone_changes {
+            for index in change.indexes.iter() {
+                let grant = change.apply_to(self.grants.get(&index)?);
+                // A repeated index would let a small frame cost any amount of work.
+                changes.insert(index, Some(grant)).is_none().then_some(())?;
+            }
+        }
         let boundary = match delta.suffix {
             DeltaSuffix::EmptyFrom(end) => {
-                changes.extend(self.leaves.range(end..).map(|(index, _)| (*index, None)));
+                changes.extend(self.grants.range(end..).map(|(index, _)| (*index, None)));
                 None
             }
             DeltaSuffix::Subtrees(right_siblings) => {
@@ -91,7 +98,7 @@ impl Draft {
     /// Returns the changes since the last transition, unless a grant is outdated. The first transition
     /// waits for all grants, because the gateway does not know which of them belong to running robots.
     pub(super) fn take_transition(&mut self) -> Option<SiteTransition> {
-        let last_index = self.leaves.last_key_value().map(|(index, _)| *index);
+        let last_index = self.grants.last_key_value().map(|(index, _)| *index);
         if (self.get_boundary_index())
             .is_some_and(|index| !self.has_published || Some(index) != last_index)
         {
@@ -123,23 +130,20 @@ impl Draft {
         };
         changes.iter().all(is_valid).then_some(())?;
         // A replica that has restarted repeats unchanged grants, and a faulty one can.
-        let mut new_leaves = Vec::new();
-        changes.retain(|index, grant| {
-            let leaf = grant.as_ref().map(Grant::compute_leaf_hash);
-            let is_changed = leaf.as_ref() != self.leaves.get(index);
-            new_leaves.extend(is_changed.then_some((*index, leaf.unwrap_or(Digest::ZERO))));
-            is_changed
+        changes.retain(|index, grant| grant.as_ref() != self.grants.get(index));
+        let leaves = changes.iter().map(|(index, grant)| {
+            (
+                *index,
+                grant
+                    .as_ref()
+                    .map_or(Digest::ZERO, Grant::compute_leaf_hash),
+            )
         });
-        let tree = (self.tree).create_successor(
-            new_leaves.iter().copied(),
-            boundary,
-            header.grant_root,
-        )?;
-        self.tree = Arc::new(tree);
-        for (index, leaf) in new_leaves {
-            match leaf {
-                Digest::ZERO => self.leaves.remove(&index),
-                _ => self.leaves.insert(index, leaf),
+        self.tree = Arc::new((self.tree).create_successor(leaves, boundary, header.grant_root)?);
+        for (index, grant) in &changes {
+            match grant {
+                Some(grant) => self.grants.insert(*index, grant.clone()),
+                None => self.grants.remove(index),
             };
         }
         let previous_version = self.get_version();

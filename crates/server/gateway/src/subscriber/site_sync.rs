@@ -248,7 +248,7 @@ impl Source {
 fn is_ahead_of_draft(delta: &SiteDelta, draft: &Draft) -> bool {
     let is_longer = draft.get_boundary_index().is_some_and(|index| {
         matches!(delta.suffix, DeltaSuffix::EmptyFrom(_))
-            || delta.grants.last().is_some_and(|grant| grant.index > index)
+            || delta.find_last_grant_index() > Some(index)
     });
     let version = delta.headers.last().map(|header| header.version);
     (version, is_longer) > (Some(draft.get_version()), false)

@@ -200,7 +200,7 @@ fn large_change_of_the_prefix_repeats_no_other_chunk() {
     let mut harness = start_import();
     assert!(harness.answer_delta_request() && harness.answer_delta_request());
     let changed_grants = (0..300).map(|index| Grant {
-        version: 9,
+        key_hash: Digest::ZERO,
         ..create_grant(index)
     });
     harness.commit_version(0..0, changed_grants);
@@ -217,6 +217,30 @@ fn large_change_of_the_prefix_repeats_no_other_chunk() {
         "{indexes:?}"
     );
     request_lease(&mut harness, 2039).unwrap();
+}
+
+#[test]
+fn change_of_every_robots_zones_is_one_small_chunk() {
+    let mut harness = start_import();
+    while harness.answer_delta_request() {}
+    let grants = harness
+        .snapshot
+        .grants
+        .clone()
+        .into_iter()
+        .map(|grant| Grant {
+            zones: [qlease_core::ZoneId(9)].into_iter().collect(),
+            version: 2,
+            ..grant
+        });
+    harness.commit_version(0..0, grants.take(2000));
+    harness.send_attestations(ALL);
+    let (replica, delta) = expect_delta(&mut harness, 0);
+    assert!(codec::encode(&delta).len() < 1000);
+    harness
+        .send_feed_message(replica, FeedMessage::Delta(delta))
+        .unwrap();
+    request_lease(&mut harness, 1000).unwrap();
 }
 
 #[test]
@@ -289,7 +313,8 @@ fn gateway_converges_and_proves_every_grant_that_it_serves() {
                 start..start + [0, 3, 700][rng.random_range(0..3)]
             });
             let grants = changed.map(|index| Grant {
-                version,
+                version: version + u64::from(index % 500),
+                key_hash: Digest([version as u8 / 4; 32]),
                 ..create_grant(index)
             });
             let update = FeedMessage::Update(harness.commit_version(deleted, grants));
