@@ -190,8 +190,10 @@ def test_no_response_hides_a_cut_cell(sandbox: Sandbox) -> None:
         while ("south", "s-3") not in targets or len(targets) < len(expected_targets):
             if (event := next(stream)).get("event") == "decision":
                 decision = json.loads(event["data"])
-                if decision["result"] == "applied" and decision["entries"][0]["action"] != "guard":
-                    targets.append((decision["cell"], decision["entries"][0]["target"]))
+                # A resend can also commit its guard in south, and the rejected revocation of n-1.
+                (entry,) = decision["entries"]
+                if entry["result"] == "applied" and entry["action"] != "guard_removal":
+                    targets.append((decision["cell"], entry["target"]))
         assert sorted(targets) == expected_targets
 
 
