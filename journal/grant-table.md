@@ -39,3 +39,6 @@ the file that they start from. Each still hashes every path that it uses.
 | Table | 804; 916 | 1,171; 1,218 |
 
 The remaining paths and the deltas cost 4 µs/s when steady, and 7 in the incident.
+
+An agent that starts with a table of 10,000 grants has 2.6 MiB more anonymous memory, and one with 30,000 has 7.8 MiB more. A download of the whole table
+beside a certified one doubles that until it ends.

@@ -4,6 +4,9 @@
 //! neighbour keeps the proof that the correct gateway delivered. The faulty gateway sends any notice at
 //! any time, and the network delays and repeats the true notice of the correct one. A notice only
 //! cancels proofs, so their expiry is left to the model of R9.
+//!
+//! The model has no time. It omits R12's timeout, after which a robot that cannot renew believes one
+//! gateway. After a false notice, that costs a request through another gateway.
 
 use stateright::{Model, Property};
 
