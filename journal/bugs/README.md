@@ -22,7 +22,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (388)
+## Fixed (389)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -195,6 +195,7 @@ mechanism or the release that had it is gone.
 - [A large revocation over a slow link has an unknown outcome](large-revocation-times-out-on-slow-link.md)
 - [The largest site did not fit a feed message](largest-site-exceeds-feed-message.md)
 - [On a lossy uplink, sharded updates ended a site's leases](late-shard-starts-snapshot-loop.md)
+- [One late sync makes a gateway defer a robot's certificates for up to an hour](late-sync-defers-certificates.md)
 - [A list that starts with `Do not revoke:` revokes that section](leading-exclusion-is-revoked.md)
 - [A leap second extended a lease by 1 s (K2)](leap-second-extends-lease.md)
 - [A periodic signal kept a library call from timing out](library-call-hangs-with-timer-signal.md)

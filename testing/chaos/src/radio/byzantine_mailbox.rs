@@ -5,7 +5,7 @@ use std::time::Duration;
 use qlease_core::session::{
     Delivery, DeliveryItem, QueueDelay, RadioAdvice, RelayTimestamp, Schedule, Shedding,
 };
-use qlease_core::{Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion};
+use qlease_core::{Digest, GrantIndex, RobotId, SiteVersion};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -46,7 +46,11 @@ pub(super) fn alter_delivery(
             items.retain(|item| !matches!(item, DeliveryItem::Removed { .. }))
         }
         GatewayBehaviour::FalseEchoes => {
-            delivery.echo = Some(RelayTimestamp::new(MonotonicTime(rng.random())))
+            // A robot ignores an echo outside this range.
+            let range = RelayTimestamp::AGE_MAX;
+            let shift = range.mul_f64(rng.random_range(0.0..2.0));
+            let earliest = delivery.echo.unwrap_or_default().subtract_duration(range);
+            delivery.echo = Some(earliest.add_duration(shift))
         }
         GatewayBehaviour::FalseExpiry => {
             for item in items {

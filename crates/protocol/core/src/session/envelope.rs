@@ -27,8 +27,8 @@ const FORWARDING_DOMAIN: &[u8] = b"qlease/forwarded-proofs\0";
 /// A robot has at most eight gateways.
 const FORWARDING_TAG_COUNT_MAX: u8 = 7;
 
-/// The largest size of the items of a delivery. Its other fields take at most 5 bytes.
-const DELIVERY_ITEMS_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 2 - TAG_SIZE - 5;
+/// The largest size of the items of a delivery. Its other fields take at most 7 bytes.
+const DELIVERY_ITEMS_SIZE_MAX: usize = DATAGRAM_SIZE_MAX - 2 - TAG_SIZE - 7;
 
 /// The largest encoded [`SessionRequest`] in bytes, without a format version.
 pub const REQUEST_BODY_SIZE_MAX: usize =

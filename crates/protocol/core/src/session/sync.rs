@@ -230,23 +230,26 @@ pub struct ProofSet {
     pub proofs: Vec<ProofItem>,
 }
 
-/// A wrapping time on the robot's clock, in units of 100 microseconds.
+/// A wrapping time on the robot's clock, in units of 100 microseconds. Its range far exceeds any delay,
+/// because a late sync must never look like an early one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct RelayTimestamp(u16);
+pub struct RelayTimestamp(u32);
 
 impl RelayTimestamp {
     const UNIT_US: u64 = 100;
+    /// The longest delay that counts as a sample of the radio.
+    pub const AGE_MAX: Duration = Duration::from_millis(3200);
 
     /// Creates the timestamp of `now`.
     pub fn new(now: MonotonicTime) -> Self {
-        Self((now.as_micros() / Self::UNIT_US) as u16)
+        Self((now.as_micros() / Self::UNIT_US) as u32)
     }
 
     /// Returns the timestamp that is `duration` later.
     pub fn add_duration(self, duration: Duration) -> Self {
         Self(
             self.0
-                .wrapping_add((duration.as_micros() as u64 / Self::UNIT_US) as u16),
+                .wrapping_add((duration.as_micros() as u64 / Self::UNIT_US) as u32),
         )
     }
 
@@ -258,17 +261,18 @@ impl RelayTimestamp {
         )
     }
 
-    /// Computes the time from `earlier`, modulo 6.5 s.
+    /// Computes the time from `earlier`, modulo 119 hours.
     pub fn compute_duration_since(self, earlier: Self) -> Duration {
         Duration::from_micros(u64::from(self.0.wrapping_sub(earlier.0)) * Self::UNIT_US)
     }
 
-    /// Computes the age at `now`, or `None` for a timestamp in the future.
+    /// Computes the age at `now`, or `None` for a timestamp in the future or one that no queue explains.
     pub fn compute_age(self, now: MonotonicTime) -> Option<Duration> {
         self.compute_age_at(Self::new(now))
+            .filter(|age| *age <= Self::AGE_MAX)
     }
 
-    /// Computes the time until `later`, or `None` if that is up to 3.2 s earlier.
+    /// Computes the time until `later`, or `None` if that is earlier.
     pub fn compute_age_at(self, later: Self) -> Option<Duration> {
         let unit_count = later.0.wrapping_sub(self.0).cast_signed();
         Some(Duration::from_micros(

@@ -43,6 +43,10 @@ const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(800);
 /// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
 const CLOCK_DRIFT_DIVISOR: u32 = 1000;
 
+/// A real queue also lengthens the robot's round trips. An uplink delay that those contradict for this
+/// long comes from a clock that has lost time, and so becomes the lowest.
+const CONTRADICTION_DURATION_MAX: Duration = Duration::from_secs(4);
+
 /// The state of admission in one session.
 #[derive(Debug, Default)]
 pub(super) struct RobotAdmission {
@@ -64,6 +68,8 @@ struct UplinkDelay {
     timestamp: RelayTimestamp,
     arrival_time: MonotonicTime,
     excess: Duration,
+    /// The last arrival whose `excess` was small or new, or agreed with the robot's report.
+    confirmed_at: MonotonicTime,
 }
 
 impl UplinkDelay {
@@ -220,15 +226,25 @@ impl RobotAdmission {
         let excess = previous
             .and_then(|previous| (sync.timestamp).compute_age_at(previous.predict_timestamp(now)))
             .unwrap_or_default();
+        let reported = sync.radio.queue_delay.to_duration();
+        let is_confirmed = 2 * excess < QUEUE_DELAY_MIN || 2 * reported >= excess;
+        let (excess, confirmed_at) = match previous.filter(|_| !is_confirmed) {
+            Some(previous) if previous.excess < excess / 2 => (excess, now),
+            Some(previous) if now < previous.confirmed_at + CONTRADICTION_DURATION_MAX => {
+                (excess, previous.confirmed_at)
+            }
+            Some(_) => (Duration::ZERO, now),
+            None => (excess, now),
+        };
         self.uplink = Some(UplinkDelay {
             instance_id,
             timestamp: sync.timestamp,
             arrival_time: now,
             excess,
+            confirmed_at,
         });
         let explained = previous.map_or(Duration::ZERO, |previous| 4 * previous.excess);
-        let reported = sync.radio.queue_delay.to_duration();
-        (2 * excess).max(reported.saturating_sub(explained))
+        (2 * excess.min(RelayTimestamp::AGE_MAX)).max(reported.saturating_sub(explained))
     }
 }
 

@@ -16,6 +16,8 @@ enum Delay {
     BothWays(u64),
     /// Only the robot's report shows it.
     Downlink(u64),
+    /// Only the timestamp shows it, as after a late datagram or a clock that has lost time.
+    Timestamp(u64),
 }
 
 /// Runs one period, in which each robot syncs with its delay. Returns the level of each reply.
@@ -28,6 +30,7 @@ fn run_period(
         let (uplink_ms, round_trip_ms) = match delay {
             Delay::BothWays(delay_ms) => (delay_ms, 2 * delay_ms),
             Delay::Downlink(delay_ms) => (0, delay_ms),
+            Delay::Timestamp(delay_ms) => (delay_ms, 0),
         };
         fleet.uplink_delay = Duration::from_millis(uplink_ms);
         fleet.template.radio.queue_delay = QueueDelay::new(Duration::from_millis(round_trip_ms));
@@ -70,6 +73,36 @@ fn longer_queue_sheds_more_in_either_direction() {
     assert_level(|_| ("a", Delay::BothWays(100)), Shedding::Proofs);
     assert_level(|_| ("a", Delay::Downlink(200)), Shedding::Proofs);
     assert_level(|_| ("a", Delay::BothWays(230)), Shedding::Certificates);
+}
+
+#[test]
+fn one_late_sync_does_not_make_the_next_look_late() {
+    for delay_ms in [1000, 3500, 5000, 6400, 70_000] {
+        let (mut fleet, _) = run_delays(1, |_| ("a", Delay::BothWays(0)));
+        run_period(&mut fleet, |robot| {
+            ("a", Delay::Timestamp(delay_ms * u64::from(robot == 0)))
+        });
+        let levels = run_period(&mut fleet, |_| ("a", Delay::BothWays(0)));
+        assert_eq!(
+            levels,
+            [Shedding::Nothing; ROBOT_COUNT as usize],
+            "delay of {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn robot_whose_clock_has_lost_time_stops_shedding() {
+    for loss_ms in [80, 300, 20_000] {
+        let (mut fleet, _) = run_delays(1, |_| ("a", Delay::BothWays(0)));
+        let get_delay = |robot| ("a", Delay::Timestamp(loss_ms * u64::from(robot == 0)));
+        let levels = Vec::from_iter((0..7).map(|_| run_period(&mut fleet, get_delay)[0]));
+        assert_eq!(
+            levels[6],
+            Shedding::Nothing,
+            "loss of {loss_ms} ms: {levels:?}"
+        );
+    }
 }
 
 #[test]
