@@ -27,12 +27,14 @@ Each row adds to the one above. The figures are the largest over a week's cut an
 |---|--:|--:|
 | The plan | 5,436 ms in the cut | 2,591 ms |
 | `distance 0.1`, polls every 64 s | 14 ms in the first day | |
-| **`distance 0`, 8 samples of each peer, a second chronyd that serves the system clock, and steps only in a boot script** | 10 ms | 28 ms |
+| `distance 0`, and 8 samples of each peer | 9 ms, but 4,879 ms after a reboot during the correction | 5,965 ms from the return on |
+| A second chronyd that serves the system clock, and steps only in a boot script | 11 ms | 1,557 ms |
+| **`clockprecision 0.03` on gateways and robots** | 10 ms | 28 ms |
 
 With `distance 0.1`, the hosts selected each other even with outside time, and the leader took over only 13 hours after the cut. With `distance 0`, peers are always orphans, and are used only when no outside source is left. The cost is that a host that alone
 loses outside time follows only peers with lower addresses.
 
-Followers have `clockprecision 0.03`, because hosts that slew independently differ by more than a LAN's round trip. `smoothtime` was rejected
+Hosts that slew independently differ by more than a LAN's round trip, so without `clockprecision` their followers find no majority. `smoothtime` was rejected
 by reading: it smooths only the served time, and the manual warns against several such servers.
 
 ## The checker
