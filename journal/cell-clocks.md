@@ -45,5 +45,6 @@ The timescale comes from the scenario: a lasting fault of all replicas, forward 
 replicas that all postdate would define their own excuse. A backward step gives a reading two true times, so it is still checked against true time.
 
 Every wrong history of the checker's tests now runs on three more timescales, and must break the same promises. Without such a fault the conversion is
-the identity, so the deterministic simulation and its mutants are checked as before. Renewal latency uses the converted time too: it had ignored
+the identity, so the deterministic simulation and its mutants are checked as before. In `scenarios/chaos/cell-timescale.toml` with 100 robots, the
+mutant `no-receipt-delay` has 20 violations and the product none. Renewal latency uses the converted time too: it had ignored
 the age of a lease from a cell that was ahead.

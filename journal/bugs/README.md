@@ -277,6 +277,7 @@ mechanism or the release that had it is gone.
 - [A replica that is replaced on its own host registers its predecessor's attestation key](replacement-reuses-suspect-next-key.md)
 - [A replica whose UDP port was in use at its start never bound it](replica-never-retries-udp-port.md)
 - [A truncated database made the replica panic](replica-panics-on-truncated-database.md)
+- [A rolling upgrade of the replicas ends every lease](replica-upgrade-ends-leases.md)
 - [Fixed timeouts hide a large site's reports on a slow uplink](reports-time-out-on-slow-uplink.md)
 - [The manual contradicted itself on exit codes without a quorum](resend-exit-codes-contradict.md)
 - [A resend forgot `--block-unknown` and the IDs that were left out](resend-forgets-options.md)
