@@ -22,7 +22,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (389)
+## Fixed (390)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
