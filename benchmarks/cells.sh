@@ -9,7 +9,7 @@ run_count=10
 console_benchmark=$(dirname "$(realpath "$0")")/cell-console.sh
 work_directory=$(mktemp -d)
 cd "$work_directory"
-trap 'kill -KILL $(cat cell-*/pids); wait 2>/dev/null; rm -rf "$work_directory"' EXIT
+trap 'kill -KILL $(cat cell-*/pids); rm -rf "$work_directory"' EXIT
 export QLEASE_CONFIG=$PWD/operator.toml
 "$qlease" keygen operator --out-dir . >/dev/null
 echo 'key_file = "operator.key"' >operator.toml
@@ -17,7 +17,7 @@ echo 'key_file = "operator.key"' >operator.toml
 start_cell() {
   local cell=cell-$1 first_port=$((21000 + $1 * 7)) addresses index
   addresses="replica_addresses = [$(printf '"127.0.0.1:%d",' $(seq $first_port $((first_port + 6))))]"
-  printf '[cells.%s]\n%s\ntrust_bundle_file = "%s/trust-bundle.toml"\n' "$cell" "$addresses" "$cell" >>operator.toml
+  printf '[cells.%s]\n%s\ntrust_bundle_file = "%s/trust-bundle.toml"\n' "$cell" "$addresses" "$cell" >"$cell.toml"
   for index in {0..6}; do "$qlease" keygen replica --out-dir "$cell/$index"; done
   "$qlease" init cluster --replica "$cell"/?/replica.pub --admin admin=operator.pub --out-dir "$cell"
   for index in {0..6}; do
@@ -53,7 +53,9 @@ time_command() {
   rm ./*.times
 }
 
-for number in $(seq "$cell_count"); do start_cell "$number" >/dev/null; done
+for number in $(seq "$cell_count"); do start_cell "$number" >/dev/null & done
+wait
+cat cell-*.toml >>operator.toml
 seq "$cell_count" | xargs -P 8 -I {} "$qlease" site create site-{} --zone dock --cell cell-{} --timeout 120 &>/dev/null
 awk -v cells="$cell_count" 'BEGIN {
   print "id,site,zones,key_hash"

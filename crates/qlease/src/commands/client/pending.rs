@@ -147,7 +147,7 @@ pub async fn resend_pending_decisions(
         }
     }
     let mut values = Vec::from_iter(reports.iter().map(|report| json!(report)));
-    let mut lines = Vec::from_iter(reports.iter().map(format_report));
+    let mut lines = Vec::from_iter(reports.iter().map(format_resend_report));
     for (cell, section) in sections {
         match section {
             Ok(section) => {
@@ -199,6 +199,13 @@ pub async fn resend_pending_decisions(
         Ok(())
     };
     join_errors(errors).and(load_result).and(unsaved_result)
+}
+
+fn format_resend_report(report: &ChangeReport) -> String {
+    if report.state == ChangeState::Acknowledged && report.entries.is_empty() {
+        return "A cell has none of the robots whose revocation was saved for it.".into();
+    }
+    format_report(report)
 }
 
 /// Returns the report of each of `changes`, in order.
