@@ -55,6 +55,10 @@ A restarted gateway of 4,000 robots, in virtual time, without the bytes of attes
 | 0.5 Mbit/s | 3.69 s | 3.74 s |
 | 2 Mbit/s | 0.92 s | 0.98 s |
 
+With real processes, two gateways behind 0.5 Mbit/s missed 5,000 changed grants and lost their connections. Leases returned after 2.07 and 2.15 times
+the time of those bytes: the throttled chain values took about 255 kB, although the gateway could use none. A long download now pauses them, which gave 1.78 (one run).
+The pause ends 2 s after the last progress, because a gateway needs attestations to find a source.
+
 With real processes, two gateways behind 2 Mbit/s and router queues of 50 and 250 ms, an import of 10,000 robots and a revocation of one of them
 slowed none of four agents (one run each). The site received 2.2 MB in 20 s, of which the idle feeds are about 1 MB.
 

@@ -9,4 +9,4 @@
 - **Attempt:** keeping to one source let [a slow replica prolong the outage of a fast uplink](slow-replica-prolongs-uplink-outage.md).
 - **Fix:** [Verified chunks](../grant-downloads.md) replace snapshots. One is in flight at a time, and a replica knows in which version each index last changed.
 - **Test:** `outage_with_a_large_import_ends_as_soon_as_a_restart_would` and `download_of_a_whole_site_takes_less_than_twice_the_time_of_its_bytes` in
-  `testing/dst/tests/simulation/replica/feed_recovery.rs`.
+  `testing/dst/tests/simulation/replica/feed_recovery.rs`, and `test_long_outage_ends_within_twice_the_time_of_its_changes` in `testing/system/test_slow_links.py`.

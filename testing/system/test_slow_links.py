@@ -17,6 +17,7 @@ from .harness import (
     wait_for_full_speed,
     wait_until,
 )
+from .harness.assertions import assert_figure
 from .harness.router import RoutedCluster
 
 ROTATION_COUNT = 8
@@ -147,6 +148,32 @@ def test_restarted_gateway_downloads_one_snapshot(cluster: RoutedCluster) -> Non
             outage_s = elapsed_s
         time.sleep(0.5)
     assert outage_s <= 2 * download_s + 5
+
+
+@pytest.mark.cores(2)
+def test_long_outage_ends_within_twice_the_time_of_its_changes(cluster: RoutedCluster) -> None:
+    robot_count, grant_size, rate_kbit_s = 5000, 59, 500
+    cluster.import_robots(list_robot_ids(robot_count + 2))
+    gateways = cluster.create_gateways(2)
+    for gateway in gateways:
+        gateway.start_process()
+        gateway.wait_for_readiness()
+    cluster.limit_link(rate_kbit_s)
+    cluster.set_route_to_site(False)
+    # The new robots take the indexes of retired ones, so that leases need all of them.
+    Path("ids.txt").write_text("\n".join(list_robot_ids(robot_count, 1)))
+    cluster.submit_change("robot revoke --ids-from ids.txt")
+    cluster.submit_change("robot retire --ids-from ids.txt")
+    cluster.import_robots(list_robot_ids(robot_count, robot_count + 2))
+    wait_until(lambda: not any(gateway.is_ready() for gateway in gateways), "the end of leases")
+    # The outage outlasts the connections.
+    time.sleep(5)
+    cluster.set_route_to_site(True)
+    start_time = time.monotonic()
+    wait_until(lambda: all(gateway.is_ready() for gateway in gateways), "both gateways", 60)
+    wait_until(lambda: has_valid_lease(cluster), "a lease")
+    download_s = len(gateways) * robot_count * grant_size * 8 / 1000 / rate_kbit_s
+    assert_figure("outage / download", (time.monotonic() - start_time) / download_s, maximum=2)
 
 
 def test_feeds_carry_import_after_route_loss(cluster: RoutedCluster) -> None:

@@ -105,8 +105,14 @@ impl Subscriber {
 
     /// Returns whether leases wait for a download that the uplink limits.
     pub(super) fn is_download_slow(&self) -> bool {
-        let missing = self.site_sync.find_missing_delta();
-        matches!(missing, Some((Priority::Urgent, _))) && self.download.is_slow()
+        self.is_download_urgent() && self.download.is_slow()
+    }
+
+    pub(super) fn is_download_urgent(&self) -> bool {
+        matches!(
+            self.site_sync.find_missing_delta(),
+            Some((Priority::Urgent, _))
+        )
     }
 
     fn finish_step(&mut self, now: MonotonicTime, step: Step) {

@@ -69,6 +69,7 @@ pub(super) struct Download {
     growing_source: Option<ReplicaId>,
     next_request_time: MonotonicTime,
     request_count: u32,
+    progress_time: MonotonicTime,
     /// The timeouts since the last progress.
     timeout_count: u32,
     /// What the next chunk should take, by the last one.
@@ -195,7 +196,7 @@ impl Download {
         self.growing_source = (factor >= 2.0 && index_count > 0).then_some(replica);
         // This holds even if the round trip is unknown, and leaves room for another gateway's chunk.
         self.expected_duration = source.answer_duration.mul_f64(factor.max(2.0));
-        (self.awaited_source, self.timeout_count) = (None, 0);
+        (self.awaited_source, self.timeout_count, self.progress_time) = (None, 0, now);
         self.next_request_time = now + pause.min(TIMEOUT_MAX / 4);
     }
 
@@ -217,6 +218,11 @@ impl Download {
         let sizes = self.sources.iter().filter_map(|source| source.speed);
         self.growing_source.is_none()
             && (sizes.map(|(size, _)| size).max()).is_some_and(|size| size <= 4 * FIRST_CHUNK_SIZE)
+    }
+
+    /// Returns whether the download has outlasted the exploration of its sources, and still advances.
+    pub(super) fn is_long(&self, now: MonotonicTime) -> bool {
+        self.request_count > EXPLORATION_PERIOD && now < self.progress_time + TIMEOUT_MAX
     }
 
     /// Chooses among the f + 1 nearest replicas that have not failed, one of which is correct.

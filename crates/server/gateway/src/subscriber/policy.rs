@@ -20,6 +20,8 @@ pub(super) struct SiteStatus {
     pub(super) level: UplinkLevel,
     pub(super) quorum_size: usize,
     pub(super) version: SiteVersion,
+    /// The version for whose grants leases have long waited. Its chain values would only slow the download.
+    pub(super) downloading_version: Option<SiteVersion>,
     /// Whether no active feed has recently kept the lease behind.
     pub(super) permits_standby: bool,
 }
@@ -66,16 +68,16 @@ pub(super) fn decide_settings(site: SiteStatus, feeds: &[FeedStatus]) -> Vec<Fee
             is_standby: has_standby
                 && (feed.settings.is_standby() || spare_indexes.contains(&index)),
         });
-        let version_min = feed.settings.filter.version_min;
+        let version_min = feed.settings.filter.version_min.min(site.version);
         let lag = site
             .version
             .0
             .saturating_sub(feed.sent_version.max(version_min).0);
         let filter = FeedFilter {
-            version_min: if lag > VERSION_LAG_MAX {
-                site.version
-            } else {
-                version_min
+            version_min: match site.downloading_version {
+                Some(version) => version.next(),
+                None if lag > VERSION_LAG_MAX => site.version,
+                None => version_min,
             },
             is_throttled: site.level == UplinkLevel::Congested,
             omits_large_updates: site.level >= UplinkLevel::Thin,
@@ -134,6 +136,7 @@ mod tests {
             level,
             quorum_size: 5,
             version: SiteVersion(1),
+            downloading_version: None,
             permits_standby,
         };
         let settings = decide_settings(site, &Vec::from_iter(feeds));

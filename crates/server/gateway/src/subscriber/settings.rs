@@ -52,6 +52,10 @@ impl Subscriber {
             level,
             quorum_size: self.bundle.get_quorum_size(),
             version: self.site_sync.get_version(),
+            downloading_version: (level == UplinkLevel::Congested
+                && self.is_download_urgent()
+                && self.download.is_long(now))
+            .then(|| self.site_sync.get_known_versions().versions[0]),
             permits_standby: leading_header.is_some() && now >= self.standby.pause_end_time,
         };
         let reference = leading_header.map_or(WallTime::ZERO, |(reference, _)| reference);

@@ -9,7 +9,7 @@ use qlease_core::{Digest, MonotonicTime, ReplicaId, SiteId, codec};
 use qlease_dst::{ALL, ReplicaCluster};
 use qlease_fixtures::{create_grant, create_site_enrolment};
 use qlease_gateway::{Gateway, Outbox};
-use qlease_registry::{Command, GatewayKey, GatewayKeyChange};
+use qlease_registry::{Command, ConfigurationChange, GatewayKey, GatewayKeyChange};
 use qlease_replica::{ClientId, ConnectionId, LinkId};
 
 use super::create_revocation;
@@ -35,6 +35,8 @@ struct Site {
     sources: Vec<usize>,
     /// The bytes of the updates and deltas that have arrived.
     received_size: usize,
+    /// The attestations and chain values that have arrived.
+    value_count: usize,
 }
 
 impl Site {
@@ -59,6 +61,7 @@ impl Site {
             uplink_rate_kbit_s: FAST_RATE_KBIT_S,
             sources: Vec::new(),
             received_size: 0,
+            value_count: 0,
         };
         site.connect_feeds();
         site.measure_recovery_ms(|_| {});
@@ -146,7 +149,10 @@ impl Site {
             match message {
                 FeedMessage::Attestation { .. }
                 | FeedMessage::Extension(_)
-                | FeedMessage::OverlapExtension(..) => arrivals.push(message),
+                | FeedMessage::OverlapExtension(..) => {
+                    self.value_count += 1;
+                    arrivals.push(message)
+                }
                 _ => queue.push_back((message, size)),
             }
         }
@@ -217,6 +223,30 @@ fn download_of_a_whole_site_takes_less_than_twice_the_time_of_its_bytes() {
         println!("{rate_kbit_s} kbit/s: {duration_ms} ms for {minimum_ms} ms of grants");
         assert!(duration_ms as usize <= 2 * minimum_ms);
     }
+}
+
+#[test]
+fn long_download_pauses_chain_values_and_survives_a_key_rotation() {
+    let mut site = Site::start();
+    site.uplink_rate_kbit_s = 250;
+    site.restart_gateway();
+    let mut value_counts = Vec::new();
+    while value_counts.last() != Some(&0) {
+        site.value_count = 0;
+        (0..500 / STEP_MS).for_each(|_| site.run_step());
+        value_counts.push(site.value_count);
+        assert!(
+            site.gateway.check_readiness(site.now).is_err(),
+            "values in each 500 ms of the download: {value_counts:?}"
+        );
+    }
+    let rotation = Command::Configure {
+        expected_version: 0,
+        change: ConfigurationChange::RotateAttestationKeys,
+    };
+    site.cluster.submit_command(&ALL, rotation);
+    assert!(site.measure_recovery_ms(|_| {}) <= 10_000);
+    assert_eq!(site.gateway.get_bundle().epoch.0, 1);
 }
 
 #[test]
