@@ -244,6 +244,28 @@ def test_approval_checks_every_cell_and_a_duplicate_raises_an_alert(cells: Cells
     wait_until(lambda: not read_api(console, "/overview")["duplicates"], "the alerts end")
 
 
+def test_responder_of_one_cell_succeeds_once_the_other_returns(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    console = Console(add_operator(cells, "floor", "--role responder --site north"))
+    overview = read_api(console, "/overview")
+    assert [site["is_in_role"] for site in overview["sites"]] == [True, False]
+    assert [cell["can_remove_trust"] for cell in overview["cells"]] == [True, False]
+    assert submit_preview(console, preview_change(console, ids=["s-1"]))[0] == 409
+    cells["south"].cut_wan()
+    previews = []
+    # The cut ends in another phase of each change's attempt.
+    for robot_id in "n-1", "n-2", "n-3":
+        previews.append(preview_change(console, ids=[robot_id]))
+        assert submit_preview(console, previews[-1])[0] in (503, 504)
+    cells["south"].restore_wan()
+    wait_until(lambda: not read_api(console, "/overview")["pending_operations"], "the delivery")
+    for preview in previews:
+        status, operation = submit_preview(console, preview)
+        assert status == 200, json.dumps(operation["report"])
+    assert list_revoked_ids(cells) == ["n-1", "n-2", "n-3"]
+    assert read_api(console, "/overview")["unread_operations"] == []
+
+
 def test_moved_robot_is_listed_once_and_raises_no_alert(sandbox: Sandbox) -> None:
     cells = start_cells(sandbox, "north", "south")
     console = Console(cells)

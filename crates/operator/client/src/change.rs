@@ -95,6 +95,10 @@ impl Client {
             () = discard => None,
         };
         change.is_repeated = true;
+        // The cell may have returned after the first check. Its refusal matters only if it has a robot.
+        if (change.states.iter()).any(|state| matches!(state.result, AttemptResult::Refused)) {
+            self.check_for_duplicates(change).await;
+        }
         if result.is_none() {
             for state in change.states.iter_mut().filter(|state| state.is_pending()) {
                 (state.result, state.is_discarded) = (AttemptResult::Unknown, true);

@@ -12,9 +12,12 @@ use qlease_core::{RobotId, SiteId};
 use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
 use tokio::sync::watch;
 
+use crate::error::ApiError;
 use crate::monitor::{POLL_INTERVAL, read_time_ms};
 
 const REFRESH_DELAY: Duration = Duration::from_millis(500);
+/// A refresh that succeeds only slowly, as after an import over a slow link, leaves an older copy.
+const CURRENT_AGE_MAX_MS: u64 = 5000;
 /// A copy that is more decisions behind is read anew.
 const DECISION_COUNT_MAX: u64 = 200;
 
@@ -45,6 +48,21 @@ impl RegistryCache {
 
     pub(crate) fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &Arc<RobotRecord>)> {
         self.members.values().flatten()
+    }
+
+    /// Says why the copy is missing or out of date, if it is.
+    pub(crate) fn describe_staleness(&self) -> Option<String> {
+        let age_ms = self
+            .time_ms
+            .map(|time_ms| read_time_ms().saturating_sub(time_ms));
+        self.read_error.clone().or_else(|| match age_ms {
+            None => Some(ApiError::UnknownSites.to_string()),
+            Some(0..=CURRENT_AGE_MAX_MS) => None,
+            Some(age_ms) => Some(format!(
+                "the last complete read began {} s ago",
+                age_ms / 1000
+            )),
+        })
     }
 
     /// Returns whether the cell has a record of `id` that is not only that of a move.

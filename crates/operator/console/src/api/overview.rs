@@ -193,7 +193,11 @@ pub(super) async fn get_overview(
 fn describe_cell(cell: &Cell, snapshot: &Snapshot, is_shared: bool) -> CellOverview {
     let (health, registry) = (&snapshot.health, &snapshot.registry);
     let (role, is_key_refused) = (cell.client.get_known_role(), health.is_key_refused());
-    let newest_error = cell.registry.borrow().read_error.clone();
+    // A single cluster's pages read from a quorum, so the age of its copy does not concern them.
+    let newest_error = match cell.get_name() {
+        Some(_) => cell.registry.borrow().describe_staleness(),
+        None => cell.registry.borrow().read_error.clone(),
+    };
     let read_error = (newest_error.or_else(|| registry.read_error.clone()))
         .or_else(|| (registry.time_ms.is_none()).then(|| ApiError::UnknownSites.to_string()));
     let mut states = health.replicas.iter().map(|replica| replica.state);

@@ -244,8 +244,7 @@ fn list_copy_ages(scope: &Scope, copies: &[CellCopy], selector: &Selector) -> Ve
     let ages = cells.map(|(cell, CellCopy { registry, .. })| CopyAge {
         name: cell.get_name().cloned(),
         sites_time_ms: registry.time_ms,
-        read_error: (registry.read_error.clone())
-            .or_else(|| (registry.time_ms.is_none()).then(|| ApiError::UnknownSites.to_string())),
+        read_error: registry.describe_staleness(),
     });
     let unusable_cells = scope.fleet.list_unusable_cells().into_iter();
     Vec::from_iter(ages.chain(unusable_cells.map(|failure| CopyAge {
