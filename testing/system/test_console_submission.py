@@ -75,7 +75,10 @@ def test_repeated_submission_reports_no_false_success(cluster: Cluster) -> None:
     console = Console(eva)
     operation_id = create_preview(console)
     eva.set_connected(False)
-    assert submit_preview(console, operation_id)[0] in (503, 504)
+    status, operation = submit_preview(console, operation_id)
+    assert status in (503, 504)
+    # The shorter timeout of the preview does not apply to the submission.
+    assert "no quorum within 10s" in operation["report"]["decisions"][0]["error"]
     cluster.submit_change(ADMISSION)
     eva.set_connected(True)
     wait_until(lambda: submit_preview(console, operation_id)[0] not in (503, 504), "a result")
