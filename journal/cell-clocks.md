@@ -37,6 +37,9 @@ loses outside time follows only peers with lower addresses.
 Hosts that slew independently differ by more than a LAN's round trip, so without `clockprecision` their followers find no majority. `smoothtime` was rejected
 by reading: it smooths only the served time, and the manual warns against several such servers.
 
+On ten fresh seeds, each with the week and one boot of the whole cell during a cut, the hosts differed by at most 28 ms, during a cut. Gateways and robots
+were within 29 ms.
+
 ## The checker
 
 With all replicas 6 s ahead, the checker reported 102 false violations, because it took expiries for true time. It now converts each expiry's issue time.
