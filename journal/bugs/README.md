@@ -22,7 +22,7 @@ mechanism or the release that had it is gone.
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (390)
+## Fixed (392)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -302,7 +302,9 @@ mechanism or the release that had it is gone.
 - [A revocation ignores a retired row without an ID](retired-row-without-id-is-ignored.md)
 - [A retired site appears as a number in roles, decisions and histories](retired-site-shown-as-number.md)
 - [A retirement of revoked robots retired a reinstated one](retirement-by-selector-retires-reinstated-robot.md)
+- [A returning cell refused the revocation of another cell's robot](returning-cell-refuses-foreign-revocation.md)
 - [The deadline of R8 started late behind a full window (K6)](revocation-deadline-starts-late.md)
+- [A revocation by ID was submitted with its preview's timeout](revocation-keeps-preview-timeout.md)
 - [`robot revoke` exits with 0 for a robot that stays active, if it enrols during the preview](revoke-succeeds-when-id-corrects-to-itself.md)
 - [`--revoked-by` silently omits robots with more than eight revocations](revoked-by-omits-robot-with-long-history.md)
 - [A robot with a revoked join token only said that it waits](revoked-join-token-says-waiting.md)
