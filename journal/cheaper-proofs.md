@@ -85,3 +85,26 @@ later nonces, which gives it nothing: it holds the pair key. A nonce of two byte
 
 So the exchange is within 10% of its roofline. Certificates vary with the seed's changes, up to about 450 when every renewal needs one, and the roofline is then 780.
 An incident adds two pushes for each of 0.3 notices a second, 66 in all. What remains is to let contact reports and keep-alives share the sync's frame.
+
+## Results on fresh seeds
+
+Seeds 31 to 40 in virtual time, with blocks 250 ms apart. Blocks 90 ms apart raised the incident to 979 to 1,109 on seeds 21 to 23, and one collapsed:
+22 headers add a frame to each renewal.
+
+| Case | Result | Target |
+|---|---|--:|
+| `tenth-of-radio`: steady airtime | **655 to 832**, mean 767 | 750 |
+| Its incident | **879 to 910**, mean 900 | 900 |
+| Its limited time, %; distrust p99, ms | At most 0.003; 475 | 0.1; 700 |
+| `cold-boot`: degraded, % | 0.1 to 1.0 | 5 |
+| Distrust p99 if a gateway is killed; restarts, ms | 500 to 598; 442 to 545 | 800 |
+| If it withholds notices | 557 to 614 on eight seeds, **856 and 942** | 800 |
+| No notice, whole channel, four seeds: limited % with iterations of 0.5 ms; of 2 ms | 2.3 to 2.5; **3.2 to 3.6** | 3.1 |
+| The same on a quarter of the channel with 2 ms, two seeds | **4.1, 4.3** | 3.1 |
+| Robot core on a loaded machine, without link-time optimization: 640 robots; 10,000; 30,000, µs/s | **153 to 222; 228 to 256; 265 to 268** | 200 |
+
+Steady airtime follows the seed's site changes, because all but about 390 is certificates. In one killed run, one robot lacked its lease for 0.3 s.
+The robot's profile is flat, and mostly cache misses of robots that share a core. The simulator needed 3.4 GiB for 30,000 robots with tables.
+
+With a withholding gateway, 2 of 800 traced revocations ended only with a scheduled renewal. In one, the second gateway's notice preceded the first
+proof from the other, so no dispute began. Starting one whenever such a peer becomes trusted would cover it, but would add renewals to each false notice.
