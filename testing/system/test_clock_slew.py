@@ -14,7 +14,6 @@ import pytest
 from .harness import Agent, Cluster, OffsetClock, drop_packets, remove_packet_filters, wait_until
 
 LEASE_DURATION_S = 3.0
-AGENT_PORT = 7700
 APPLICATION_SOURCE = """
 import sys, qlease
 client = qlease.Client(sys.argv[1])
@@ -25,7 +24,7 @@ for _ in sys.stdin:
 
 @pytest.fixture
 def agent(site: Cluster) -> Agent:
-    (agent,) = site.enrol_agents("amr-1", options=[f"--listen=127.0.0.1:{AGENT_PORT}"])
+    (agent,) = site.enrol_agents("amr-1")
     agent.environment |= OffsetClock(site.sandbox, -1, loss_percent=10).environment
     agent.start_process()
     agent.wait_for_lease()
@@ -41,10 +40,12 @@ def wait_for_renewal(agent: Agent) -> None:
     wait_until(lambda: read_deadline_s(agent) > previous_s + 0.5, "a renewal", interval_s=0.002)
 
 
-def test_slew_extends_no_lease(agent: Agent) -> None:
+def test_slew_extends_no_lease(site: Cluster, agent: Agent) -> None:
+    # An agent changes its own port after a silence, so the filter names those of the gateways.
+    ports = ", ".join(str(gateway.port) for gateway in site.gateways)
     for _ in range(5):
         wait_for_renewal(agent)
-        drop_packets(f"udp dport {AGENT_PORT}")
+        drop_packets(f"udp sport {{ {ports} }}")
         # A request that follows the cut-off leaves no earlier datagram unhandled.
         read_deadline_s(agent)
         cut_off_time = time.monotonic()
