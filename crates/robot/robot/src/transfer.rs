@@ -16,6 +16,7 @@ use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::radio::{GatewayMessage, Query, RefusalReason, Request, Selection};
+use qlease_core::session::Shedding;
 
 pub(crate) use self::assembly::{ChainLinks, Object};
 use self::source::{Progress, Source};
@@ -25,6 +26,11 @@ use crate::policy::{
     BACKUP_DELAY, INVALID_POLL_DELAY_MAX, PENDING_TIMEOUT, REORDER_TIMEOUT, REPAIR_RETRY_COUNT,
     SECOND_DOWNLOAD_ROUND_TRIP_COUNT, STALL_POLL_DELAY_MAX,
 };
+
+/// The least wait for a reply in a [bulk download](Transfer::is_bulk_download). Jitter doubles it at most.
+const BULK_RETRY_DELAY: Duration = Duration::from_millis(700);
+/// How long one gateway has for a bulk download before another's copy is downloaded too.
+const BULK_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(20);
 
 /// How a gateway answered.
 #[derive(Debug)]
@@ -194,6 +200,11 @@ impl Transfer {
             + channel
                 .traffic
                 .compute_reply_timeout(now, gateway, self.unanswered_count);
+        let timeout = if self.is_bulk_download(channel) {
+            timeout.max(BULK_RETRY_DELAY + channel.sample_delay(BULK_RETRY_DELAY))
+        } else {
+            timeout
+        };
         self.retry_at = now + timeout;
         if self.backup_at == MonotonicTime::MAX {
             self.backup_at = now + timeout.max(BACKUP_DELAY);
@@ -321,6 +332,12 @@ impl Transfer {
         gateway
     }
 
+    /// Returns whether the transfer is one of a whole site's downloads of an epoch change that have
+    /// filled the channel. They take seconds, and the usual retries would leave no room for them.
+    fn is_bulk_download(&self, channel: &Channel) -> bool {
+        self.query == Query::EpochChange && channel.traffic.get_shedding() >= Shedding::ExtraSyncs
+    }
+
     /// Returns whether a retry to `gateway` selects its missing fragments. That is small, so it needs no reply.
     fn is_repair(&self, gateway: usize) -> bool {
         self.unanswered_count <= REPAIR_RETRY_COUNT
@@ -358,12 +375,13 @@ impl Transfer {
             .iter()
             .filter_map(|other| other.download_started_at);
         if let Some(other_start) = other_start.max() {
-            let signing_duration = match self.query {
+            let first_duration = match self.query {
                 Query::Time { .. } => PENDING_TIMEOUT,
+                _ if self.is_bulk_download(channel) => BULK_SECOND_DOWNLOAD_DELAY,
                 _ => Duration::ZERO,
             };
             return other_start
-                + signing_duration
+                + first_duration
                 + SECOND_DOWNLOAD_ROUND_TRIP_COUNT * source.latest_round_trip;
         }
         if !source.is_in_stall() {

@@ -84,11 +84,11 @@ impl Source {
             .filter(|_| self.unanswered_count <= SESSION_SILENCE_COUNT)
     }
 
-    /// Returns whether only an operator's action can end the gateway's refusals.
+    /// Returns whether only an operator's action or the robot's next epoch can end the gateway's refusals.
     pub(super) fn is_denied(&self) -> bool {
         matches!(
             self.latest_refusal,
-            Some(RefusalReason::NoGrant | RefusalReason::UnknownSite)
+            Some(RefusalReason::NoGrant | RefusalReason::UnknownSite | RefusalReason::NewerEpoch)
         )
     }
 
