@@ -43,7 +43,7 @@ const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(800);
 /// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
 const CLOCK_DRIFT_DIVISOR: u32 = 1000;
 
-/// A real queue also lengthens the robot's round trips. An uplink delay that those contradict for this
+/// A real queue varies, and lengthens the robot's round trips. A constant uplink delay that those contradict for this
 /// long comes from a clock that has lost time, and so becomes the lowest.
 const CONTRADICTION_DURATION_MAX: Duration = Duration::from_secs(4);
 
@@ -68,7 +68,7 @@ struct UplinkDelay {
     timestamp: RelayTimestamp,
     arrival_time: MonotonicTime,
     excess: Duration,
-    /// The last arrival whose `excess` was small or new, or agreed with the robot's report.
+    /// The last arrival whose `excess` was small, had changed, or agreed with the robot's report.
     confirmed_at: MonotonicTime,
 }
 
@@ -229,7 +229,9 @@ impl RobotAdmission {
         let reported = sync.radio.queue_delay.to_duration();
         let is_confirmed = 2 * excess < QUEUE_DELAY_MIN || 2 * reported >= excess;
         let (excess, confirmed_at) = match previous.filter(|_| !is_confirmed) {
-            Some(previous) if previous.excess < excess / 2 => (excess, now),
+            Some(previous) if 2 * previous.excess.abs_diff(excess) >= QUEUE_DELAY_MIN => {
+                (excess, now)
+            }
             Some(previous) if now < previous.confirmed_at + CONTRADICTION_DURATION_MAX => {
                 (excess, previous.confirmed_at)
             }
