@@ -266,6 +266,21 @@ def test_responder_of_one_cell_succeeds_once_the_other_returns(sandbox: Sandbox)
     assert read_api(console, "/overview")["unread_operations"] == []
 
 
+def test_missing_trust_bundle_fails_only_its_cell(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    cells["south"].trust_bundle_file.rename("bundle.toml")
+    console = Console(cells)
+    wait_for_silent_cells(console, "south")
+    page = read_api(console, "/robots")
+    assert (len(page["robots"]), page["cells"][1]["sites_time_ms"]) == (3, None)
+    assert read_api(console, "/robots/n-1")["unchecked_cells"] == ["south"]
+    for path in "/robots?cell=south", "/robots?site=south", "/sites/south/zones", "/decisions":
+        assert console.call_api(path)[0] == 503, path
+    status, operation = submit_preview(console, preview_change(console, ids=["n-1"]))
+    assert (status, list_missing_cells(operation["report"])) == (409, [("south", False)])
+    assert read_api(console, "/robots/n-1")["robot"]["status"] == "revoked"
+
+
 def test_moved_robot_is_listed_once_and_raises_no_alert(sandbox: Sandbox) -> None:
     cells = start_cells(sandbox, "north", "south")
     console = Console(cells)

@@ -98,6 +98,15 @@ pub(super) async fn list_robots(
     let cursor = query.cursor.as_ref();
     let position = (matches.as_ref().ok()).map(|matches| locate_page(matches, cursor, limit));
     let (page, cells) = if scope.fleet.has_cell_names() {
+        let matches = matches.map_err(|error| match error {
+            // A cell without a client may have the site.
+            ApiError::Input(InputError::UnknownSite(_))
+                if !scope.fleet.list_unusable_cells().is_empty() =>
+            {
+                ApiError::UnknownSites
+            }
+            error => error,
+        });
         let page = take_page(matches?, cursor, limit);
         (page, list_copy_ages(&scope, &copies, &selector))
     } else {
