@@ -11,7 +11,7 @@ use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{AccessPointId, Shedding};
+use qlease_core::session::{AccessPointId, QueueDelay, Shedding};
 use smallvec::SmallVec;
 
 use crate::mapping::GatewayMapping;
@@ -244,7 +244,7 @@ impl TrafficControl {
             ..
         } = &mut self.estimates[gateway];
         let base = base_round_trip.map_or(sample, |base| sample.min(base + BASE_ROUND_TRIP_GROWTH));
-        (*base_round_trip, *queue_delay) = (Some(base), sample - base);
+        (*base_round_trip, *queue_delay) = (Some(base), QueueDelay::UNIT.max(sample - base));
         // The estimate drops at once when a queue has drained.
         let previous_max = sample.max(IDLE_ROUND_TRIP_MAX / 2) * ROUND_TRIP_RATIO_MAX;
         let previous = round_trip.unwrap_or(sample).min(previous_max);
@@ -311,7 +311,9 @@ impl TrafficControl {
             .iter_references(gateway)
             .map(|index| self.compute_sync_spacing(index));
         let spacing = spacings.min().unwrap_or_default();
+        let growth = (self.queue_delay).mul_f32(self.get_retry_policy().queue_growth_factor);
         (timeout + spacing * spacing_count).min(FAILOVER_TIMEOUT.max(timeout + spacing / 2))
+            + growth
     }
 
     /// Returns the timeout of a request to `gateway` itself, after `timeout_count` timeouts.
@@ -409,9 +411,12 @@ impl TrafficControl {
     }
 
     /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a
-    /// silent one is outdated.
+    /// silent or suspected one is outdated.
     fn iter_references(&self, gateway: usize) -> impl Iterator<Item = usize> {
-        self.open_gateways.iter().copied().chain([gateway])
+        let others = self.open_gateways.iter().copied();
+        others
+            .filter(|&other| !self.is_suspected(other))
+            .chain([gateway])
     }
 }
 

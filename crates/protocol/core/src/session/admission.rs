@@ -27,7 +27,8 @@ impl AccessPointId {
 pub struct QueueDelay(u8);
 
 impl QueueDelay {
-    const UNIT: Duration = Duration::from_millis(4);
+    /// The resolution.
+    pub const UNIT: Duration = Duration::from_millis(4);
 
     /// Rounds `delay` down, to at most 1,020 ms.
     pub fn new(delay: Duration) -> Self {
@@ -46,7 +47,8 @@ impl QueueDelay {
 pub struct RadioReport {
     /// The access point with which the robot is associated.
     pub access_point: AccessPointId,
-    /// The excess of the latest round trip to this gateway over the lowest. It is reported once.
+    /// The excess of the latest round trip to this gateway over the lowest. It is reported once, and
+    /// rounded up to the unit, so that 0 means no new sample.
     pub queue_delay: QueueDelay,
 }
 

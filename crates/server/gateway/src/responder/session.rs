@@ -4,7 +4,7 @@ use qlease_core::MonotonicTime;
 use qlease_core::exposure::ContactReport;
 use qlease_core::radio::Selection;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync,
+    HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync, SyncKind,
     decode_unverified_request,
 };
 
@@ -90,7 +90,9 @@ impl Responder {
             }
             Outcome::Unauthenticated
         })?;
-        if cookie_status == CookieStatus::Outdated {
+        // A cookie for each retry would feed the queue that caused it.
+        let is_retry = matches!(&request, SessionRequest::Sync(sync) if matches!(sync.kind, SyncKind::Retry { .. }));
+        if cookie_status == CookieStatus::Outdated && !is_retry {
             self.send_cookie(now, reply, true, outbox);
         }
         reply.source = SourceKey::Session(header.session_id, sender.route.index);

@@ -52,6 +52,7 @@ const CONTRADICTION_DURATION_MAX: Duration = Duration::from_secs(4);
 pub(super) struct RobotAdmission {
     access_point: Option<(AccessPointId, Arc<AccessPoint>)>,
     uplink: Option<UplinkDelay>,
+    path: PathDelay,
     /// Newest first.
     samples: [QueueDelay; 3],
     next_sample_time: MonotonicTime,
@@ -80,6 +81,43 @@ impl UplinkDelay {
     }
 }
 
+/// A rise of the round trip that is no queue, as after a change of route. A queue fluctuates unless it
+/// is full, and then it drops frames. So a steady delay without loss belongs to the path.
+#[derive(Debug, Default)]
+struct PathDelay {
+    delay: Duration,
+    /// Those of the latest scheduled syncs, newest first, or 0 for one that followed no reply.
+    samples: [QueueDelay; 3],
+}
+
+impl PathDelay {
+    fn subtract_path_delay(&mut self, sync: &Sync, delay: Duration) -> Duration {
+        let has_report = sync.radio.queue_delay != QueueDelay::default();
+        match sync.kind {
+            SyncKind::Scheduled => {
+                self.samples.rotate_right(1);
+                self.samples[0] = QueueDelay::new(delay * has_report.into());
+                self.delay = self.delay.min(delay);
+                let [lowest, highest] = find_range(self.samples);
+                if lowest >= QUEUE_DELAY_MIN && highest <= lowest + lowest / 8 {
+                    self.delay = lowest;
+                }
+            }
+            // No reply can have been on its way for this long.
+            SyncKind::Retry { delay_ms } if Duration::from_millis(delay_ms.into()) > delay => {
+                self.samples[0] = QueueDelay::default();
+            }
+            SyncKind::Retry { .. } | SyncKind::Poll | SyncKind::Extra => {}
+        }
+        delay.saturating_sub(self.delay)
+    }
+}
+
+fn find_range(samples: [QueueDelay; 3]) -> [Duration; 2] {
+    let samples = samples.map(QueueDelay::to_duration);
+    [Ord::min, Ord::max].map(|select| samples.into_iter().fold(samples[0], select))
+}
+
 impl RobotAdmission {
     /// Returns the advice for the robot's latest sync.
     pub(super) fn get_advice(&self) -> RadioAdvice {
@@ -99,7 +137,8 @@ impl RobotAdmission {
         sync: &Sync,
     ) -> bool {
         let now = context.now;
-        let sample = self.measure_delay(now, sender, sync);
+        let delay = self.measure_delay(now, sender, sync);
+        let sample = self.path.subtract_path_delay(sync, delay);
         let id = sync.radio.access_point;
         if let Some((_, previous)) = self.access_point.take_if(|(held, _)| *held != id) {
             previous.remove_member(slot);
@@ -124,9 +163,7 @@ impl RobotAdmission {
         self.samples[0] = QueueDelay::new(sample);
 
         let estimate = access_point.get_estimate();
-        let samples = self.samples.map(QueueDelay::to_duration);
-        let [lowest, highest] =
-            [Ord::min, Ord::max].map(|select| samples.into_iter().fold(samples[0], select));
+        let [lowest, highest] = find_range(self.samples);
         let delay_max = match self.advice.shedding {
             Shedding::Nothing | Shedding::Precautions => 2 * highest + IDLE_PEAK_MAX,
             _ => Duration::MAX,

@@ -16,6 +16,10 @@ enum Delay {
     BothWays(u64),
     /// Only the robot's report shows it.
     Downlink(u64),
+    /// Nowhere, but the robot's clock has lost this much.
+    LostTime(u64),
+    /// On a longer path in both directions, whose delay does not fluctuate.
+    Path(u64),
     /// Only the timestamp shows it, as after a late datagram or a clock that has lost time.
     Timestamp(u64),
 }
@@ -27,9 +31,13 @@ fn run_period(
 ) -> Vec<Shedding> {
     Vec::from_iter((0..ROBOT_COUNT).map(|robot| {
         let (access_point, delay) = get_delay(robot);
+        let is_odd_period = fleet.harness.now.0 / 1_000_000 % 2;
+        let fluctuate = |delay_ms: u64| delay_ms + delay_ms / 4 * is_odd_period;
         let (uplink_ms, round_trip_ms) = match delay {
-            Delay::BothWays(delay_ms) => (delay_ms, 2 * delay_ms),
-            Delay::Downlink(delay_ms) => (0, delay_ms),
+            Delay::BothWays(delay_ms) => (fluctuate(delay_ms), 2 * fluctuate(delay_ms)),
+            Delay::Downlink(delay_ms) => (0, fluctuate(delay_ms)),
+            Delay::Path(delay_ms) => (delay_ms, 2 * delay_ms),
+            Delay::LostTime(delay_ms) => (delay_ms, 4),
             Delay::Timestamp(delay_ms) => (delay_ms, 0),
         };
         fleet.uplink_delay = Duration::from_millis(uplink_ms);
@@ -106,6 +114,22 @@ fn robot_whose_clock_has_lost_time_stops_shedding() {
 }
 
 #[test]
+fn longer_path_sheds_nothing_after_five_periods() {
+    let (_, levels) = run_delays(6, |_| ("a", Delay::Path(150)));
+    assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
+}
+
+#[test]
+fn clock_that_loses_time_is_no_queue() {
+    let (_, levels) = run_delays(8, |robot| match robot {
+        0 => ("a", Delay::LostTime(400)),
+        1 => ("a", Delay::LostTime(60_000)),
+        _ => ("a", Delay::BothWays(2)),
+    });
+    assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
+}
+
+#[test]
 fn overload_sheds_nothing_at_another_access_point() {
     let (_, levels) = run_delays(3, |robot| match robot % 2 {
         0 => ("a", Delay::BothWays(100)),
@@ -118,7 +142,7 @@ fn overload_sheds_nothing_at_another_access_point() {
 fn robots_that_claim_a_queue_make_no_other_shed() {
     let (_, levels) = run_delays(10, |robot| match robot {
         0 | 1 => ("a", Delay::BothWays(2)),
-        _ => ("a", Delay::Downlink(400)),
+        _ => ("a", Delay::Downlink(300)),
     });
     assert_eq!(
         levels[..3],
@@ -155,6 +179,7 @@ fn overload_stops_pushes_and_replies_to_retries_that_crossed_one() {
     lease.selection = qlease_core::radio::Selection::Nothing;
     fleet.template.lease = Some(lease);
     let retry = SyncKind::Retry { delay_ms: 0 };
+    fleet.uplink_delay = Duration::from_millis(100);
     for (kind, expected_count) in [(SyncKind::Scheduled, 1), (retry, 0), (retry, 1)] {
         fleet.send_kind(0, kind);
         assert_eq!(fleet.take_deliveries(110).len(), expected_count);
