@@ -37,3 +37,21 @@ change now keeps its fragments for 60 s.
   gateway that lies, costs the whole download.
 
 ## Measurements
+
+`scenarios/radio/rotation.toml` runs in real time, here on a machine whose load was up to four times its cores. The table has the share of the 17 s after
+the change without a lease. The rows are of different commits, and the first two precede admission.
+
+| Change | Robots | Without a lease, % | Afterwards |
+|---|---|---|---|
+| Rotation, two neighbours | No preview | 83, 85 | No recovery in 27 s |
+| The same | Preview | 36, 56 | Recovering |
+| Rotation, with admission | Preview | 0, 0.12, 2.4, 4.0, 10, 14 | Recovered |
+| The same | No polls after a refusal of the epoch | **0.03, 2.7, 4.8, 5.0** | Recovered, with up to 76% of the 17 s degraded |
+| Replacement | Usual retries | 87 | No recovery in 27 s |
+| The same | Retries after 0.7 to 1.4 s, and no second copy for 20 s | 73, 74 | Leases return after about 13 s |
+
+On 15% of the channel, with two neighbours, a rotation cost each robot about 750 µs within two seconds, and no lease. On 10%, a steady load of 850 µs/s
+leaves too little room for that, so **the goal is missed**. About 500 µs of it are two exchanges: one for the keys, and the repeated request for the lease.
+A robot could name its preview in each sync, and get the keys and the new certificate in one reply.
+
+A first run of the replacement also had two Byzantine replicas, and so no quorum. That looked like the same collapse.

@@ -22,7 +22,7 @@ costs 100 µs, and a byte 0.16 µs. A fragment has 40 bytes of headers.
 | Airtime, µs | 1,075 | 880 to 887 | 875 |
 
 The sums are measured, except the last. The parts follow from the format. In the incident an update has six headers and 3,890 bytes, and 3.01
-frames. Each of 8,122 first transmissions had exactly five signatures: the two Byzantine replicas caused no sixth. Repairs added 3% of requests, for
+frames. Each of 8,122 first transmissions had exactly five signatures: gateways suspend these two Byzantine replicas at their first forgery. Repairs added 3% of requests, for
 2% of downloads with a lost frame.
 
 A robot downloads only at its renewals. So certificates cost at most 440 µs/s however often the site changes: 380 with 50 changes a minute, and 435
@@ -43,6 +43,9 @@ replaced signature travel without a frame of its own.
 
 An update with changed siblings depends on the robot's version, which the gateway discards after 3 s. So its object ID has a flag: otherwise a
 repair could join fragments of two encodings.
+
+With blocks 90 ms apart instead of 250, an incident's update had 15 headers on average, and 3.54 frames. Listing removals as short numbers saves
+9 bytes a header: 4,094 bytes instead of 4,231, 3.40 frames, and 14 µs/s. The 32 bytes of each root are in the hash chain, and cannot be omitted.
 
 ## Not built
 
