@@ -1,6 +1,6 @@
 //! The attestations of one version, and the choice of a quorum of them for each request.
 //!
-//! An attestation that a robot lacks costs it 2.4 kB, and one that it holds costs 35 bytes. So each
+//! An attestation that a robot lacks costs it 0.7 to 3.3 kB, and one that it holds costs 35 bytes. So each
 //! robot keeps the signers that it holds while they are fresh, and a replica that lags is replaced
 //! only for the robots that renew during the lag. See `journal/gateway-signer-choice.md`.
 
