@@ -243,7 +243,9 @@ impl Generator {
                     target,
                     index,
                     0,
-                    &SessionRequest::Sync(target.create_sync(SyncKind::Extra)),
+                    &SessionRequest::Sync(
+                        target.create_sync(self.first_robot + index, SyncKind::Extra),
+                    ),
                 )?;
             }
         }
@@ -257,7 +259,7 @@ impl Generator {
             self.send_sync(
                 target,
                 index,
-                target.create_sync(SyncKind::Extra),
+                target.create_sync(self.first_robot + index, SyncKind::Extra),
                 stamp,
                 vec![request],
             )?;
@@ -273,7 +275,8 @@ impl Generator {
     /// Keeps the sessions with the gateways other than the primary.
     fn send_idle_syncs(&self, target: &Target, index: usize) -> Result<()> {
         let primary = target.get_primary(self.first_robot + index);
-        let request = SessionRequest::Sync(target.create_sync(SyncKind::Extra));
+        let request =
+            SessionRequest::Sync(target.create_sync(self.first_robot + index, SyncKind::Extra));
         let mut servers = (0..target.servers.len()).filter(|&server| server != primary);
         servers.try_for_each(|server| self.send_datagram(target, index, server, &request))
     }
@@ -406,7 +409,7 @@ impl Generator {
                     self.send_sync(
                         target,
                         index,
-                        target.create_sync(SyncKind::Extra),
+                        target.create_sync(self.first_robot + index, SyncKind::Extra),
                         stamp,
                         answers,
                     )?;

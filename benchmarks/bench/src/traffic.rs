@@ -8,8 +8,8 @@ use std::time::Duration;
 use qlease_core::exposure::{Completeness, ContactReport, RobotIdHash};
 use qlease_core::radio::{LeaseQuery, Selection};
 use qlease_core::session::{
-    KeyProof, LeaseRequest, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp, RelayTimestamp,
-    Sync, SyncKind, TaggedProofSet,
+    AccessPointId, KeyProof, LeaseRequest, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp,
+    RadioReport, RelayTimestamp, Sync, SyncKind, TaggedProofSet,
 };
 use qlease_core::status::{Report, RobotStatus};
 use qlease_core::{Epoch, SiteVersion, WallTime};
@@ -26,6 +26,7 @@ const PEER_PAIR_COUNT: usize = 10;
 const PEER_PAIR_INTERVAL_US: u64 = 800_000;
 /// Makes peers distant, so that no proof finds its recipient in the CPU cache.
 const PEER_STRIDE: usize = 104_729;
+const ACCESS_POINT_ROBOT_COUNT: usize = 60;
 /// The hashes in a contact report.
 const REPORTED_CONTACT_COUNT: u64 = 85;
 
@@ -95,7 +96,7 @@ impl Target {
                 .map(|peer| self.servers[0].sessions[peer].grant_index)
                 .collect(),
         };
-        let mut sync = self.create_sync(SyncKind::Scheduled);
+        let mut sync = self.create_sync(robot, SyncKind::Scheduled);
         sync.lease = Some(lease);
         if !holds_lease {
             sync.site_version = Default::default();
@@ -103,11 +104,17 @@ impl Target {
         sync
     }
 
-    pub fn create_sync(&self, kind: SyncKind) -> Sync {
+    pub fn create_sync(&self, robot: usize, kind: SyncKind) -> Sync {
         Sync {
             kind,
             timestamp: RelayTimestamp::new(qlease_clock::read_monotonic_time()),
             spacing_ms: 20,
+            radio: RadioReport {
+                access_point: AccessPointId::from_name(
+                    &(robot / ACCESS_POINT_ROBOT_COUNT).to_le_bytes(),
+                ),
+                ..RadioReport::default()
+            },
             table_version: self.table_version,
             site_version: self.query.site_version.unwrap_or_default(),
             ..Sync::default()

@@ -141,9 +141,16 @@ impl Gateway {
         }
     }
 
-    /// Reports how long the next datagrams have waited, from which the gateway detects an overload.
-    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
-        self.responder.overload.record_batch(now, queue_delay);
+    /// Reports how long the next `datagram_count` datagrams have waited, from which the gateway detects an overload.
+    pub fn record_queue_delay(
+        &mut self,
+        now: MonotonicTime,
+        queue_delay: Duration,
+        datagram_count: u32,
+    ) {
+        self.responder
+            .overload
+            .record_batch(now, queue_delay, datagram_count);
     }
 
     /// Answers one datagram from `source` into `outbox`.

@@ -5,6 +5,7 @@ use std::net::UdpSocket;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -20,6 +21,10 @@ use super::{BatchSocket, Shared};
 use crate::Outbox;
 use crate::pause_detector::TICK_INTERVAL;
 use crate::responder::Responder;
+
+/// A busy thread sleeps this long between short batches, because a wake-up for each datagram would cost
+/// it, and the sender on a shared host, more than the datagram itself.
+const COALESCING_DELAY: Duration = Duration::from_micros(500);
 
 #[derive(Debug)]
 struct Signal {
@@ -90,10 +95,18 @@ struct Worker {
 
 impl Worker {
     fn run(mut self) -> io::Result<()> {
+        let mut is_busy = false;
         while !self.signal.is_stopped.load(Ordering::Acquire) {
             let deadline = self.process_batch()?;
-            if !self.socket.is_batch_full() {
+            if self.socket.is_batch_full() {
+                continue;
+            }
+            if is_busy && self.socket.iter_batch().next().is_some() {
+                std::thread::sleep(COALESCING_DELAY);
+            } else {
+                let start = Instant::now();
                 self.wait_until(deadline)?;
+                is_busy = start.elapsed() < COALESCING_DELAY / 2;
             }
         }
         Ok(())
@@ -108,9 +121,11 @@ impl Worker {
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
         self.responder.pause_detector.record_tick(now);
-        self.responder
-            .overload
-            .record_batch(now, self.socket.measure_queue_delay());
+        self.responder.overload.record_batch(
+            now,
+            self.socket.measure_queue_delay(),
+            datagrams.clone().count() as u32,
+        );
         let sessions = &self.shared.status_table.sessions;
         sessions.prefetch_sessions(datagrams.clone().map(|(_, datagram)| datagram));
         for (source, datagram) in datagrams {

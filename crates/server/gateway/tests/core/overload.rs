@@ -9,14 +9,16 @@ use qlease_gateway::Outcome;
 use crate::harness::TestRobot;
 use crate::scripted_fleet::{ScriptedFleet, create_lease_request, create_proof_item};
 
-/// Reports `delay_ms` every 10 ms for `duration_ms`.
-fn report_backlog(fleet: &mut ScriptedFleet, delay_ms: u64, duration_ms: u64) {
+/// Reports `delay_ms` and `batch_size` every 10 ms for `duration_ms`.
+fn report_backlog(fleet: &mut ScriptedFleet, (delay_ms, batch_size): (u64, u32), duration_ms: u64) {
     for _ in 0..duration_ms / 10 {
         fleet.run_timers(10);
         let harness = &mut fleet.harness;
-        harness
-            .gateway
-            .record_queue_delay(harness.now, Duration::from_millis(delay_ms));
+        harness.gateway.record_queue_delay(
+            harness.now,
+            Duration::from_millis(delay_ms),
+            batch_size,
+        );
     }
 }
 
@@ -54,16 +56,24 @@ fn list_served_requests(fleet: &mut ScriptedFleet) -> [bool; 4] {
 
 #[test]
 fn lasting_backlog_sheds_renewals_last_and_its_end_ends_the_shedding() {
-    for (delay_ms, shed_count) in [(6, 0), (12, 1), (20, 2), (60, 3), (150, 4)] {
+    // With a delay of 25 ms, the queue has two batches.
+    for (delay_ms, batch_size, shed_count) in [
+        (2000, 32, 0),
+        (25, 1000, 0),
+        (25, 1500, 1),
+        (25, 2000, 2),
+        (25, 2500, 3),
+        (25, 3500, 4),
+    ] {
         let mut fleet = ScriptedFleet::new(2);
-        report_backlog(&mut fleet, delay_ms, 300);
+        report_backlog(&mut fleet, (delay_ms, batch_size), 300);
         let expected = [0, 1, 2, 3].map(|index| index >= shed_count);
         assert_eq!(
             list_served_requests(&mut fleet),
             expected,
-            "delay of {delay_ms} ms"
+            "batches of {batch_size} after {delay_ms} ms"
         );
-        report_backlog(&mut fleet, 0, 10);
+        report_backlog(&mut fleet, (0, 1), 10);
         assert_eq!(list_served_requests(&mut fleet), [true; 4]);
     }
 }
@@ -72,8 +82,8 @@ fn lasting_backlog_sheds_renewals_last_and_its_end_ends_the_shedding() {
 fn backlog_of_a_pause_is_served_in_full() {
     let mut fleet = ScriptedFleet::new(2);
     for _ in 0..3 {
-        report_backlog(&mut fleet, 1000, 200);
+        report_backlog(&mut fleet, (1000, 1000), 200);
         assert_eq!(list_served_requests(&mut fleet), [true; 4]);
-        report_backlog(&mut fleet, 0, 10);
+        report_backlog(&mut fleet, (0, 1), 10);
     }
 }
