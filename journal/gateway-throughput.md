@@ -38,27 +38,72 @@ CPU time for a renewal with 20 proofs on one saturated core, with 50,000 robots:
 | Without the arrival log and prefetching | 31.4, 26.4, 28.7 |
 | With both | 16.1, 15.2, 15.3 |
 | Also huge pages | 13.6 |
+| Also the backup's logs and admission, which came later | 15.6 |
+
+The last is 43% of the roofline. The rest is spread evenly: no function of the gateway has over 6%. A link takes 120 bytes, and a sync or a push scans all of
+them up to six times. Links of 64 bytes, with their states in a separate array, are the next step. Four threads gave 2.6 times the rate of one.
 
 - **The arrival log.** A sender appends a proof to its recipient's log of 32 entries, and the recipient stores them all while its links are in the cache. Three
   passes over a set prefetch the logs' heads, prefetch their next entries, and append. One pass would not do, because each unlock waits for the preceding store.
 - **Pulling** proofs from their senders' sessions would make a forwarded set cost O(1). But most contacts begin with a refresh that their recipient does not
   expect, so it needs a second mechanism. Not built.
-- **A backup gateway** overwrites the previous period's proofs in the log, and defers the records of the robot's own. Only a direct sync or a notice applies them.
+- **A backup gateway** overwrites the previous period's proofs in the log, and defers the records of the robot's own. Only a direct sync, a push or a notice applies them.
+  Four gateways with one thread each delivered 72% of the proofs of 70,000 robots in time before, and all of 80,000 after. Two gateways delivered 61% of 70,000 before,
+  and 77% of 60,000 after, so they gain little. One serves about 40,000.
 - **Forwarded datagrams** leave in one segmented message for each batch, and a socket filter gives each to a random thread. Not measured by themselves.
+- **A busy thread sleeps for 0.5 ms** between short batches. Two gateways with eight threads took 100 instead of 109 µs for each of 30,000 light robots. Before it, the
+  first 10 s of `large-site` had a p99 of 557 ms and 78% degraded time, and the generator fell behind. Since then they have had 118 and 129 ms and none, but that build also had
+  admission and the backup's logs, and the first run's host was busy.
 - **The directory's lock** has a shard for each thread. Not measured by itself.
 - **Huge pages** are set in the systemd unit, because mimalloc reads that option only before `main`, and the other commands keep them off.
 
+## Seven cores
+
+| Build | Robots | Renewals in time, % | Proofs in time, % |
+|---|--:|---|---|
+| Before, without grant tables | 100,000 | 100, 100, 100 | 100, 100, 100 |
+| | 200,000 | 83, 93, 93 | 63, 87, 89 |
+| The log, and policy A below | 200,000 | 100 | 90.5 |
+| All changes, and A with advice | 180,000, 200,000, 220,000 | 100, 100, 100 | 95.0, 96.7, 97.6 |
+| All changes, and B, on a host that withheld a sixth of the CPU time | 200,000 | 94, 92, 96 | 31, 15, 41 |
+
+The fourth row used only 5.5 cores for 180,000, so I suspect that A shed proofs whenever two gateways shared a core for 250 ms. **The final policy has no run here.**
+
 ## Overload
 
-A thread with a lasting backlog drops requests by their time in the socket, with a limit for each priority. Light robots on one core, with one download in three renewals:
+| Policy | Drops, from the lowest priority to renewals |
+|---|---|
+| A | After 8, 16, 24 and 100 ms in the socket |
+| A with advice | Also makes admission tell robots to send less |
+| B | After 100, 140, 180 and 250 ms, or behind 2,500 to 6,250 datagrams. Admission gets that delay. |
+| **Final** | Only behind 2,500 to 6,250 datagrams |
+
+A was ideal for light robots on one core, which never retry:
 
 | Robots | 30,000 | 40,000 | 50,000 | 60,000 | 100,000 |
 |---|--:|--:|--:|--:|--:|
 | Renewals within 300 ms, % | 100 | 100 | 100 | 100 | 99.1 |
 | Proofs in time, % | 100 | 99.3 | 97.0 | 88.5 | 13.5 |
 
+With B, 92% of the renewals of 80,000 were in time, on the busy host. But full robots reversed the result. In `benchmarks/run gateway-overload`:
+
+| Missing renewals, % | Half a core | A quarter | Degraded 4 s later, % |
+|---|--:|--:|--:|
+| No shedding | 10 | 47 | 7 |
+| A | 57 | 89 | 67 |
+| A with advice | 65 | 62 | 11 |
+| B (the first run on the busy host) | 85, 36 | 83, 84 | 56, 10 |
+
+I did not trace the cause. A robot without replies repeats its requests, tries its dead gateway and doubts its session, whereas a late reply avoids all that and lets admission measure the
+queue. The benchmark also puts eight threads on one core, which adds their time slices to each delay.
+
+So the final policy only replaces the kernel's random drops at a full socket. It counts the datagrams of the last 250 ms, which a thread in that benchmark cannot reach. Its figures should thus be
+those of no shedding, which the manual gives, and of B for light robots. **It was not measured itself, and the targets of 80% useful work and recovery in 2 s are missed for full robots.**
+The next step is a cheap authenticated reply to a shed sync that says when to return.
+
 ## Wrong guesses
 
+- **Light robots can judge a policy for overload.** They cannot, because the robots' reaction is most of the load.
 - **Shedding forwarded sets first** looked cheap. But a gateway that misses a robot's sets takes it for cut off, and pushes its proofs. So did removing the whole
   set from a renewal. Forwarded sets now go late, and a renewal keeps an empty set.
 - **Grants of version 256 or later** were at first left out of the log as rare. In a site that has run for a day, nearly all have one.
