@@ -35,3 +35,16 @@ In `early-contacts`, trust ends when the gaps of two neighbours follow each othe
 With 2 s for all, queues suspend the early work, which loses more than the margin gains.
 The last row adds to the second, and its gain is within the noise. Seven of its 16 windows still exceed the target of 0.01%.
 Letting the follower start 400 ms after the leader, instead of at half the margin, gained nothing: 0.007 and 0.016.
+
+## A loss burst after a gap
+
+At cc3a4e16, `roaming` missed both steady limits with seed 1: 0.88% degraded against 0.8%, and 0.034% without a lease against 0.005%. A trace of every datagram showed two robots.
+
+| Robot | What it lost | Effect |
+|---|---|---|
+| One that had just booted | 18 requests in a row, over 8.9 s | No first lease until 3.6 s into the window, and its neighbours distrusted it |
+| One with a lease | About 40 frames in a row, over 2.5 s, which exceeds any gap | 0.44 s without a lease |
+
+A robot sends about two requests a second once a silence outlasts a gap. The emulator counts a loss burst in frames, so the likely cause is that this backoff stretches a burst over seconds.
+Neither was changed: denser retries would add to an overload, and a burst that ends with time would make the emulator more lenient. Unrelated commits have since changed the
+random draws, and seeds 1 to 3 pass with 0.52, 0.63 and 0.51%. Another change can bring such a robot back.
