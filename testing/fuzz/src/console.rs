@@ -58,7 +58,11 @@ pub(crate) fn check_request(input: &[u8]) -> bool {
     );
     let status = send_request(input, url.split_once("#token=").unwrap().1);
     assert!(status < 500 || status == 503, "status is {status}");
-    matches!(status, 200 | 404 | 503)
+    // A shared console decodes this request, and then refuses it because it adds trust.
+    match input.starts_with(b"POST /api/v1/join-tokens ") {
+        true => status == 403,
+        false => matches!(status, 200 | 404 | 503),
+    }
 }
 
 pub(crate) fn create_samples() -> Vec<Vec<u8>> {
@@ -83,6 +87,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             "operations",
             r#"{"selector":{"ids":["- amr-1, amr-2 & amr-3"]},"change":{"action":"revoke"}}"#,
         ),
+        ("POST", "join-tokens/0/waiting", "{}"),
         ("POST", "operations/0/submit", r#"{"reason":"spill"}"#),
         (
             "POST",
