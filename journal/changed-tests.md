@@ -1,22 +1,55 @@
 # Tests that changed with the designs of 0.5.0
 
-A model that wrote none of the changes compared the tests, emulators and checkers with those of 93a7c78, by reading. The network emulator, the
-existing scenarios and the limits of the field tests are unchanged. These checks became more lenient, and each is still to be restored or justified.
+A model that wrote none of the changes compared the tests, harnesses, emulator, checkers, scenarios and benchmarks with those of 69964932, by reading.
+It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, and were checked again.
 
-| Check | Was | Is | Reason given |
+## Still open
+
+| Check | Was | Is | Consequence |
 |---|---|---|---|
-| A robot's recovery after silent gateways | 300 ms, under 100 requests | 300 ms for a fleet; 1,050 ms and under 30 requests for a lone robot | **Restored for a fleet:** the first robot's sync makes the gateway [push to the others](admission.md). A lone robot, or one whose gateways all restarted, waits for its next sync, because it may send no more than usual. |
-| Items that a flooding robot gets through | 420 | 420, restored | Each key exchange step is charged for the grant that it can cause. |
-| A withholding gateway | One-sided contact | Both | **Restored.** The peer returns within 15 s instead of 3, because its only evidence is a retransmission every 2 s. |
-| Slowdown during a site's upgrade (`testing/agents`) | 5 s, rolling gateways | 5 s, restored, for one joint restart | [Measured](upgrade-order.md#from-040). The next phase checks degraded time and leases. |
-| Refused writes on full disks without decisions | 0 | 7 to 84, and no replica may stop | [The attested time](bugs/backward-step-revives-leases.md) |
-| Covered seconds in `renewal/exposure.rs` | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
-| Expiry of a gateway's route | 15 s | 15 s | **Restored.** Idle syncs are 7.2 s apart. |
-| Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy. The test of useful airtime, which counts against the whole capacity, now passes. |
-| The two `asked_once_a_second` tests | Counted every message | Restored: exactly one request and one refresh a second | The refresh travels in the scheduled sync, and costs no frame. |
-| The gateway's `assert_deliveries` | Checked grants, chain signers and indexes | Restored | |
-| The promise check's malformed ID | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
-| Unwritable state at a key rotation | Leases continue | Restored. They end only at a change of a replica or of the suite. | A restart [must not forget those](bugs/read-only-gateway-forgets-replaced-key.md). |
+| Degraded time of `cold-boot` (`field.rs`) | 0.5%, as an expected failure | 5% | [Ten seeds](cheaper-proofs.md#results-on-fresh-seeds) have 0.1 to 1.0%, down from 9%. Some still miss the old limit, and the known issue was removed. |
+| Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) were not fixed, and no scenario test runs it. |
+| Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
+| Seeds of the slow radio | 1 to 30; for the whole fleet also 4803 and 5001 | 1 to 3; for the whole fleet only 4803 and 5001 | The same. The whole fleet now also has a limit on degraded time. |
+| `roaming_gaps_end_no_lease` | Passed | Unchanged | It failed once, and passes again only because [other commits changed the random draws](roaming-margin.md#a-loss-burst-after-a-gap). |
+| A simulated robot's grant table | None | Complete at the first boot, and current after a power loss | An agent writes its table at most every 600 s, and downloads the rest after a crash. Only scenarios with cold pair keys boot without a table. |
+| A simulated robot's preview of a rotation | None | Given to every robot at no airtime | An agent downloads it 10 s to 20 minutes after its start or a rotation. The simulator gives only the first rotation's preview, and none with cold pair keys. |
+| A simulated robot's access point | Unknown | Known at once | An agent polls nl80211 every 2 s, and knows none without Wi-Fi, as in `private-5g`. |
+| Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
+| `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
+| `update_padded_with_redundant_changes_is_not_applied` | A unit test | Deleted | The gateway still prefers the source with the fewest changes, and no test has replaced this one. |
+| The `--control` runs of the converted scripts* | Ran | Deleted | Nothing shows that those tests fail without their fault. |
+| The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 
-The unit tests of the key poll's rate limit and timeouts were lost, and are restored in `runtime/key_polls.rs`. Also lost: the `--control` runs of the converted scripts.
-The fixed crowded zone runs on three seeds.
+## Justified by a change of the design
+
+| Check | Was | Is | Reason |
+|---|---|---|---|
+| Upgrade of the replicas (`test_upgrade.py`, `testing/agents`, `run-playbook`) | All seven in turn, with no slowdown | One, and then six together with the site, in 5 s | [The feed protocol changed](upgrade-order.md#from-040). Decisions in a mixed cluster are still tested. |
+| A lone robot's recovery after silent gateways* | 300 ms, under 100 requests | 1,050 ms, under 30 | It may send no more than usual. A fleet must recover in 300 ms again, because the first sync makes the gateway push to the others. |
+| Return of a one-sided peer to a gateway that delivers again* | 3 s | 15 s | Its only evidence is a retransmission every 2 s. A mutual contact still has 3 s. |
+| Spacing of pushes to a robot | From the second | From the fourth | The gateway allows a burst of three. |
+| A robot's detection of an overload | From its round trips | From the advice of both gateways | Gateways measure the queue. |
+| Memory of a key rotation | 100,000 B for a replica, and 35,000 for a gateway | 112,558 and 41,279 | Exactly the delegated keys. |
+| Gateways that give an attestation interval of 100 ms | 2,000 | 5,000 | [The packet budget rose](feed-scale.md). |
+| Large updates in the gateway's `budgets.rs` | Up to 40,000 grants | 60 | A replica sends no update over 4 KiB. Tests of [deltas](grant-downloads.md) replace those of snapshots. |
+| A forwarder behind a shared IP address | Expected failure | The robot gets its proof, and the forwarder a copy | [Each port has a route](bugs/gateway-takes-over-session-behind-nat.md). |
+| The checker's expiries | In true time | On a timescale that all replicas share | It comes from the scenario's text, and only the new `cell-timescale` has one. |
+| Refused writes on full disks without decisions* | 0 | 7 to 84, and no replica may stop | [The attested time](bugs/backward-step-revives-leases.md) |
+| Covered seconds in `renewal/exposure.rs`* | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
+| The promise check's malformed ID* | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
+
+## Restored
+
+- A flooding robot gets at most 420 items through, and a gateway's route expires after 15 s.
+- An upgrade slows a site for at most 5 s, and the next phase checks degraded time.
+- The two `asked_once_a_second` tests count every message, and `assert_deliveries` checks grants, chain signers and indexes.
+- Leases continue through a key rotation with unwritable state. They end at a change of a replica or of the suite, which a restart
+  [must not forget](bugs/read-only-gateway-forgets-replaced-key.md).
+- The two ROS 2 holds last 20 s and 8 s, the key poll has its unit tests, and the test of a lost ciphertext asserts that it drops one.
+
+## No leniency found
+
+The emulator's unicast model and the limits of the other field tests are unchanged. The Byzantine behaviours, the formal models and the
+independent verifier only gained cases. Every other removed expected failure has a passing test with the same limit or a stricter one. A search of
+the product's changes found no special case for a scenario.
