@@ -19,11 +19,15 @@ off. No success may be reported that a silent cell could contradict, and a list 
 | Finding a key in other cells | Listing all used keys: 32 bytes for each, from every replica | A query for given keys |
 | Connections | Two to each replica at the start: 896 for 64 cells | Each opens at its first request |
 
+With 64 cells on one machine, a revocation by ID is acknowledged in 1.01 s, and in 0.88 s with `--cell`, so asking every cell costs 0.13 s.
+One silent cell makes it 1.20 s and 63 make it 1.13 s. The 2 s wait would have given about 3 s; that was not measured.
+
 ## Wrong guesses
 
 The tests of the first version found two faults of `--block-unknown`. After one returning cell had blocked an ID, the others took it for
 known and did not block it. And while a cell was silent, the answering ones reported its robots as not enrolled; the property test found
-that at its second seed.
+that at its second seed. The console's burst test found a third: a plan kept the clients with the preview's 2 s timeout, so a verified
+revocation ignored `--timeout`.
 
 ## Limits
 
