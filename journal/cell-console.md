@@ -34,6 +34,9 @@ Each cell has its own polls and copy (`cell.rs`), and a single cluster is one ce
 `test_console_cells.py` cuts two of three cells. The revocation and an operator's removal had both arrived 2.0 s after the first reconnection, and 2.0 s
 after the second, which followed a restart of the console. Those times include the commands that check them.
 
+With 64 cells, a search takes 3 to 10 ms, and the console has 144 MiB and 900 sockets ([method](../docs/performance/operator.md#cells)). That run has no gateways, so it
+omits the robots' reports, which the console polls for every site. The search by quorum reads was not built for the console, so it has no figure here.
+
 ## Limits
 
 - A cell whose trust bundle is missing at the start stays unusable until a restart.
