@@ -16,14 +16,16 @@ mechanism or the release that had it is gone.
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (4)
+## Partly fixed (6)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
+- [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
+- [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (392)
+## Fixed (390)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -355,14 +357,12 @@ mechanism or the release that had it is gone.
 - [A restarted gateway loads another gateway's contact file](shared-directory-hides-contacts.md)
 - [Robots counted as silent when one name served two gateways](shared-gateway-name-hides-reports.md)
 - [After a short uplink outage, a gateway downloads a snapshot every 2 s](short-outage-starts-snapshot-loop.md)
-- [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [`QleaseRobotsSilent` missed a partial outage, and ended during a long one (K17)](silent-alert-misses-and-forgets-outage.md)
 - [No alert fires for a silent site if its gateways failed with the radio](silent-alert-misses-outage-with-gateways.md)
 - [Two simulations of one seed can differ](simulation-differs-between-equal-runs.md)
 - [`site apply` reports only a rejection after it has reopened a retired site](site-apply-hides-partial-result.md)
 - [A slewed clock extended a lease (K2)](slewed-clock-extends-lease.md)
 - [A slow link holds back a saved revocation](slow-log-read-holds-saved-revocation.md)
-- [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A slow replica prolonged the outage of a fast uplink](slow-replica-prolongs-uplink-outage.md)
 - [A large revocation times out while it is still being sent](slow-upload-times-out-revocation.md)
 - [Ten robots that are switched off hide a later outage](small-outage-hides-large-one.md)

@@ -1,6 +1,6 @@
 # A short router queue makes renewals miss P5 (K9)
 
-- **Status:** fixed for the default suite
+- **Status:** partly fixed: only for the default suite
 - **Found by:** the project's own measurements.
 - **Symptom:** In `thin-uplink` on seeds 1 to 6, the renewal p99 exceeded 300 ms on three with a queue of 50 ms (up to 494 ms), and on all
   with 25 ms (up to 1,761 ms).

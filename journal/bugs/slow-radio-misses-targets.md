@@ -1,6 +1,6 @@
 # A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)
 
-- **Status:** fixed
+- **Status:** partly fixed: only for the default suite
 - **Found by:** the project's own measurements.
 - **Symptom:** With the whole fleet, seeds 4803 and 5001 have a renewal p99 of 379 and 315 ms. With 120 robots, four of six seeds exceed
   0.01% degraded time. Its test was ignored, so CI never ran it.
