@@ -76,6 +76,8 @@ capacity conflict, and constants do not resolve that.
 
 ## Left to do
 
+[Admission](admission.md) has since replaced the timers above.
+
 Of about 1,030 µs/s with announced contacts and FN-DSA-512, the syncs and their replies take about 370, certificates 330, the grants of first
 meetings 160 and extra syncs with their pushes 150. A contact outlasts its neighbour by 2 s, which is a quarter of the proofs.
 

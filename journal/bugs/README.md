@@ -4,7 +4,7 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (9)
+## Open (8)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -13,13 +13,13 @@ mechanism or the release that had it is gone.
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
-- [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (6)
+## Partly fixed (7)
 
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
+- [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)

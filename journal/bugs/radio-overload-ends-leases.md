@@ -1,6 +1,6 @@
 # An overloaded radio ends leases (K14, T2)
 
-- **Status:** open
+- **Status:** partly fixed by [admission](../admission.md): up to 4% without a lease, against a target of 0.1, and over 80% of useful airtime. The rest describes 0.4.0.
 - **Found by:** the project's own measurements.
 - **Symptom:** With half of the capacity that the fleet needs, robots lack a lease for 53% of the time, and 44% of the airtime is useful
   (target 80%). Both tests were ignored, so CI never ran them.
@@ -32,5 +32,4 @@
 
   With the patch, a robot also does not leave a gateway that withholds proofs. A gateway of 0.3.0 limits the spacing to 500 ms, which loses
   part of the gain. [Congestion feedback](../congestion-feedback.md) has earlier attempts.
-- **Test:** `overload_ends_no_lease` and `overload_keeps_most_airtime_useful` in
-  `testing/chaos/tests/scenarios/field_misses.rs` are expected to fail.
+- **Test:** `overload_ends_no_lease` in `testing/chaos/tests/scenarios/field_misses.rs` is expected to fail.

@@ -1,6 +1,6 @@
 # Session probes slow robots after their only gateway restarts
 
-- **Status:** partly fixed up to a round trip of 60 ms, and open above it
+- **Status:** partly fixed up to a round trip of 40 ms, and open above it
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Every admitted robot stays trusted by its neighbours (B9).
 - **Symptom:** Eight agents reached one gateway through a proxy with a round trip of 40 ms. Ten of 13 restarts slowed a robot, for up to 0.24 s.
@@ -26,4 +26,4 @@
 - **Rejected,** by analysis: using a new session while the old one is probed. A forged welcome would divert the robot's proofs for a round
   trip, and set its sequence number.
 - **Cost:** On a slow radio, a shorter burst of loss now lets forged replies close a session: 20 ms covers all three probes.
-- **Test:** `crates/robot/robot/tests/renewal/gateway_restart.rs`. The cases of 40 and 60 ms pass with the timers of 0.5.0, which the table predates. That of 100 ms is expected to fail.
+- **Test:** `crates/robot/robot/tests/renewal/gateway_restart.rs`. The case of 40 ms passes, and that of 100 ms is expected to fail. With the timers of 0.5.0, which the table predates, 60 ms is marginal: 0 to 2 ms of distrust.

@@ -26,7 +26,7 @@ pub(crate) struct RetryPolicy {
     minimums: [Duration; 2],
     /// The ratio of an interval to the time without a reply.
     elapsed_factor: f32,
-    /// The multiple of the advised queueing delay that each interval gains.
+    /// The multiple of the advised queueing delay that the first interval gains. Each retry adds four times that.
     pub(crate) queue_growth_factor: f32,
     /// The timeouts of a request to a peer after which each further one doubles the duration.
     pub(crate) peer_timeout_count: u32,
@@ -124,10 +124,11 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 // Transfers of leases, quorum time and epoch changes.
 
 /// Where frames are lost singly, a late reply is more probably in a queue, which retries would feed. A
-/// silent peer is probably shedding its answers.
+/// silent peer is probably shedding its answers. The third retry, which a dead gateway and one lost frame
+/// need, still precedes the end of the lease.
 pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
-    minimums: [Duration::from_millis(100); 2],
-    elapsed_factor: 2.0,
+    minimums: [Duration::from_millis(100), Duration::from_millis(80)],
+    elapsed_factor: 0.75,
     queue_growth_factor: 1.5,
     peer_timeout_count: 4,
 };

@@ -35,6 +35,8 @@ struct GatewayEstimate {
     queue_delay: Duration,
     /// Until when the gateway's advice confirms an overload that another reports.
     overloaded_until: MonotonicTime,
+    /// Until when its advice contradicts one.
+    has_room_until: MonotonicTime,
     /// How often the robot has turned to the gateway for that since its last advice.
     unanswered_query_count: u32,
     /// Decays with each answer and each sync period.
@@ -342,7 +344,9 @@ impl TrafficControl {
         let elapsed = now.saturating_duration_since(self.unanswered_since.unwrap_or(now));
         let interval = policy.compute_interval(elapsed, timeout_count);
         // The advice is a period old, and a busy channel's queue can have grown meanwhile.
-        let growth = self.queue_delay.mul_f32(policy.queue_growth_factor);
+        let growth = self
+            .queue_delay
+            .mul_f32(policy.queue_growth_factor * (4.0 * timeout_count as f32 + 1.0));
         (interval + growth).max(reply_delay).min(REPLY_TIMEOUT_MAX)
     }
 
@@ -411,12 +415,9 @@ impl TrafficControl {
     }
 
     /// Iterates over `gateway` and the gateways whose round trips limit its timers. The estimate of a
-    /// silent or suspected one is outdated.
+    /// silent one is outdated.
     fn iter_references(&self, gateway: usize) -> impl Iterator<Item = usize> {
-        let others = self.open_gateways.iter().copied();
-        others
-            .filter(|&other| !self.is_suspected(other))
-            .chain([gateway])
+        self.open_gateways.iter().copied().chain([gateway])
     }
 }
 

@@ -55,6 +55,8 @@ impl TrafficControl {
         let queue_delay = advice.queue_delay.to_duration();
         let estimate = &mut self.estimates[gateway];
         estimate.unanswered_query_count = 0;
+        let has_room = queue_delay.max(estimate.queue_delay) < IDLE_ROUND_TRIP_MAX;
+        estimate.has_room_until = now + SYNC_PERIOD_MAX * u32::from(has_room);
         if is_overloaded {
             estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
         }
@@ -70,7 +72,12 @@ impl TrafficControl {
             return;
         }
         // One gateway's word counts only as far as the robot's own round trip supports it.
-        let supported_delay = 2 * (self.estimates[gateway].queue_delay + IDLE_ROUND_TRIP_MAX);
+        // A slow gateway can lengthen that too, which another's recent advice then shows.
+        let mut estimates = self.estimates.iter().enumerate();
+        let is_contradicted =
+            estimates.any(|(other, estimate)| other != gateway && now < estimate.has_room_until);
+        let own_delay = self.estimates[gateway].queue_delay * u32::from(!is_contradicted);
+        let supported_delay = 2 * (own_delay + IDLE_ROUND_TRIP_MAX);
         self.queue_delay = queue_delay.min(supported_delay);
         if is_overloaded {
             self.preferred_gateway = unasked.unwrap_or(gateway);
@@ -81,12 +88,13 @@ impl TrafficControl {
             if estimate.unanswered_query_count > OVERLOAD_QUERY_COUNT_MAX {
                 estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
             }
-            self.shedding = match queue_delay <= supported_delay && self.has_queue(gateway) {
-                // A level that all gateways have confirmed lasts while the robot asks again.
-                _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
-                true => Shedding::ExtraSyncs,
-                false => Shedding::Precautions,
-            };
+            self.shedding =
+                match queue_delay <= supported_delay && own_delay > 2 * IDLE_ROUND_TRIP_MAX {
+                    // A level that all gateways have confirmed lasts while the robot asks again.
+                    _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
+                    true => Shedding::ExtraSyncs,
+                    false => Shedding::Precautions,
+                };
         } else {
             self.queue_delay = self.queue_delay.min(RENEWAL_BUDGET);
         }

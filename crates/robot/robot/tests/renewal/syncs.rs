@@ -1,5 +1,6 @@
 //! What scheduled and extra syncs cost, in datagrams.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use qlease_core::DatagramType;
@@ -182,6 +183,24 @@ fn gateways_that_return_end_the_silence_of_all_robots_within_300_ms() {
         fleet.filter = Box::new(|_| true);
         fleet.run_for(298);
         assert_eq!(fleet.count_slow_robots(), 0, "silence_ms is {silence_ms}");
+    }
+}
+
+#[test]
+fn step_of_the_round_trip_is_no_overload() {
+    for phase_ms in (0..2000).step_by(250) {
+        let mut fleet = boot_acquainted_robots(4);
+        let contacts = Vec::from_iter(
+            (1..4).flat_map(|peer| open_mutual_contact(&mut fleet, peer, Proximity::Near)),
+        );
+        fleet.run_for(2000 + phase_ms);
+        // Each direction takes 75 steps of 2 ms.
+        let mut delay_queue = VecDeque::from(vec![VecDeque::new(); 74]);
+        fleet.run_steps(15_000, |fleet| {
+            delay_queue.push_back(std::mem::take(&mut fleet.in_flight));
+            fleet.in_flight = delay_queue.pop_front().unwrap();
+            assert_trust(fleet, &contacts);
+        });
     }
 }
 

@@ -86,36 +86,46 @@ impl UplinkDelay {
 #[derive(Debug, Default)]
 struct PathDelay {
     delay: Duration,
-    /// Those of the latest scheduled syncs, newest first, or 0 for one that followed no reply.
-    samples: [QueueDelay; 3],
+    /// Newest first. A loss sets the newest to 0.
+    samples: [QueueDelay; 5],
 }
 
 impl PathDelay {
-    fn subtract_path_delay(&mut self, sync: &Sync, delay: Duration) -> Duration {
-        let has_report = sync.radio.queue_delay != QueueDelay::default();
-        match sync.kind {
-            SyncKind::Scheduled => {
-                self.samples.rotate_right(1);
-                self.samples[0] = QueueDelay::new(delay * has_report.into());
-                self.delay = self.delay.min(delay);
-                let [lowest, highest] = find_range(self.samples);
-                if lowest >= QUEUE_DELAY_MIN && highest <= lowest + lowest / 8 {
-                    self.delay = lowest;
-                }
-            }
-            // No reply can have been on its way for this long.
-            SyncKind::Retry { delay_ms } if Duration::from_millis(delay_ms.into()) > delay => {
-                self.samples[0] = QueueDelay::default();
-            }
-            SyncKind::Retry { .. } | SyncKind::Poll | SyncKind::Extra => {}
+    /// Returns the part of the `delay` of a sync of `kind` that is a queue.
+    fn subtract_path_delay(
+        &mut self,
+        kind: SyncKind,
+        delay: Duration,
+        is_sample: bool,
+        shedding: Shedding,
+    ) -> Duration {
+        if is_sample {
+            self.samples.rotate_right(1);
+            self.samples[0] = QueueDelay::new(delay);
+            self.delay = self.delay.min(delay);
+        }
+        // No reply can have been on its way for this long.
+        if matches!(kind, SyncKind::Retry { delay_ms } if Duration::from_millis(delay_ms.into()) > delay)
+        {
+            self.samples[0] = QueueDelay::default();
+        }
+        // Shedding steadies a queue, so it takes more samples then.
+        let sample_count = if shedding < Shedding::ExtraSyncs {
+            3
+        } else {
+            self.samples.len()
+        };
+        let [lowest, highest] = find_range(&self.samples[..sample_count]);
+        if lowest >= QUEUE_DELAY_MIN && highest <= lowest + lowest / 16 + QueueDelay::UNIT {
+            self.delay = lowest;
         }
         delay.saturating_sub(self.delay)
     }
 }
 
-fn find_range(samples: [QueueDelay; 3]) -> [Duration; 2] {
-    let samples = samples.map(QueueDelay::to_duration);
-    [Ord::min, Ord::max].map(|select| samples.into_iter().fold(samples[0], select))
+fn find_range(samples: &[QueueDelay]) -> [Duration; 2] {
+    let delays = samples.iter().map(|sample| sample.to_duration());
+    [Ord::min, Ord::max].map(|select| delays.clone().reduce(select).unwrap_or_default())
 }
 
 impl RobotAdmission {
@@ -138,7 +148,12 @@ impl RobotAdmission {
     ) -> bool {
         let now = context.now;
         let delay = self.measure_delay(now, sender, sync);
-        let sample = self.path.subtract_path_delay(sync, delay);
+        let sample = self.path.subtract_path_delay(
+            sync.kind,
+            delay,
+            now >= self.next_sample_time,
+            self.advice.shedding,
+        );
         let id = sync.radio.access_point;
         if let Some((_, previous)) = self.access_point.take_if(|(held, _)| *held != id) {
             previous.remove_member(slot);
@@ -163,7 +178,7 @@ impl RobotAdmission {
         self.samples[0] = QueueDelay::new(sample);
 
         let estimate = access_point.get_estimate();
-        let [lowest, highest] = find_range(self.samples);
+        let [lowest, highest] = find_range(&self.samples);
         let delay_max = match self.advice.shedding {
             Shedding::Nothing | Shedding::Precautions => 2 * highest + IDLE_PEAK_MAX,
             _ => Duration::MAX,

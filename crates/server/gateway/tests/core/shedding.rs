@@ -114,8 +114,8 @@ fn robot_whose_clock_has_lost_time_stops_shedding() {
 }
 
 #[test]
-fn longer_path_sheds_nothing_after_five_periods() {
-    let (_, levels) = run_delays(6, |_| ("a", Delay::Path(150)));
+fn longer_path_sheds_nothing_after_seven_periods() {
+    let (_, levels) = run_delays(8, |_| ("a", Delay::Path(150)));
     assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
 }
 

@@ -35,8 +35,8 @@ const OVERLOAD_MEMORY: Duration = Duration::from_secs(20);
 const PEAK_MAX: Duration = Duration::from_millis(400);
 /// The time constant of a peak above [`OVERLOAD_DELAY`]. Extra syncs return more slowly.
 const PEAK_TIME_CONSTANT: Duration = Duration::from_secs(3);
-/// Certificates double the demand after a change of the site. If it has had two within this time, that is
-/// the time constant, so that the peak spans the pauses between them.
+/// Certificates double the demand after a change of the site. If it has had two within this time, the time
+/// constant is three times as long, so that the peak spans the pauses between them.
 const CHANGE_WINDOW: Duration = Duration::from_secs(15);
 
 /// The channel is idle while the median sample is below twice its usual value plus this.
@@ -130,9 +130,10 @@ impl QueueFilter {
             self.site_changes = [(site_version, now + CHANGE_WINDOW), self.site_changes[0]];
         }
         let has_frequent_changes = now < self.site_changes[1].1;
-        let time_constant = match has_frequent_changes || self.peak_delay < OVERLOAD_DELAY {
-            true => CHANGE_WINDOW,
-            false => PEAK_TIME_CONSTANT,
+        let time_constant = match (self.peak_delay < OVERLOAD_DELAY, has_frequent_changes) {
+            (true, _) => CHANGE_WINDOW,
+            (false, true) => 3 * CHANGE_WINDOW,
+            (false, false) => PEAK_TIME_CONSTANT,
         };
         let decay = (-elapsed.div_duration_f32(time_constant)).exp();
         self.peak_delay = self.peak_delay.mul_f32(decay);
@@ -203,6 +204,8 @@ impl AccessPoint {
     ) {
         if self.compute_sample_age(now) >= SAMPLE_SPACING {
             self.last_sample_time_us.store(now.0, Ordering::Relaxed);
+            // A few robots fill no channel, and only repeat what their own samples show.
+            let sample = sample * u32::from(self.members.lock().all.len() >= SAMPLE_COUNT);
             let mut filter = self.filter.lock();
             self.estimate
                 .store(filter.record_sample(now, site_version, sample));

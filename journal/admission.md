@@ -1,0 +1,61 @@
+# Admission, and one rule for retries
+
+## Problem
+
+The radio collapsed at about 15% of the channel, although the fleet needed 8%. Once a queue outlasted the 30 ms timeout, each sync was
+retried several times, and each retry had a reply. On 8% of the channel, robots lacked a lease for 85 to 94% of the time.
+
+All figures are from virtual time with two Byzantine replicas and FN-DSA-512. *Small* is `tenth-of-radio` with 160 robots on two access
+points, on seeds 1 to 4. The formats shrank meanwhile, from 1,050 to about 700 µs a second, so compare figures only within a row.
+
+## Design
+
+[The protocol](../docs/protocol/airtime.md#admission) has the levels. Three things differ from a controller that reads round trips:
+
+- **The gateway measures the uplink itself,** from each sync's timestamp. A robot's report is a period old, and counts only for a queue
+  that the uplink does not show.
+- **There is no rate or budget.** Each class of traffic has a threshold on the recent peak delay.
+- **The gateway tells robots whether to expect queues or losses.** One formula with two sets of constants replaces the lossy
+  state, the share of queued round trips, the polls among retries, and the exception for roaming gaps.
+
+## Steps
+
+| Step | Before | After |
+|---|---|---|
+| Thresholds alone, on 8%: no lease | 85 to 94% | 14 to 43% |
+| Pushes end no outage, no grants with shed proofs: the same | 9 to 24% | 1 to 6% |
+| No reply to a retry that crossed one, a first timeout of 100 ms, and backoff of requests to peers, together: limited on 15% | Up to 49% | At most 0.05% |
+| A peak with a time constant of 15 s instead of 6, on 5%: no lease | 6 to 18% | 0.4 to 3.1% |
+| 45 s instead, on 5% | Up to 4.9% | 0.4 to 1.3% |
+| A short time constant where the site rarely changes: useful airtime in `overload` | 68 to 76% | 105 to 108% |
+| A burst may last 1 s instead of 0.6, with samples 800 ms apart: `tenth-of-radio` misses on seeds 101 to 105 | 2 | 0 |
+| A push when a stall has ended the chains, and a spread of 300 ms instead of 650: recovery from a restart of all replicas | 970 to 1,000 ms | 800 ms; 680 to 730 with shorter certificates |
+| Retries an eighth of the elapsed time apart instead of a fifth, and a third of a round trip: p99 of `lossy-jitter` | 274 to 309 ms | 218 to 246 ms |
+
+Useful airtime exceeds 100% because the test values trust at its cost with extra syncs, and scheduled syncs give it for less.
+Shedding far proofs was not measured by itself. By arithmetic it saves about 25 µs a second.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| A peak that decays in 1 s | A relaxation cycle of 7 s. Each release caused a burst of requests, and that the next overload. |
+| Releasing as soon as the channel is idle | A site without a change for 2 s needs a quarter of the airtime, and looks recovered. Now paused robots resume at a pace that queues on a small channel, and the peak drops only if it stays idle. |
+| Deferring certificates by the filtered delay | The queue overflowed during the filter's lag. Each sync's own delay now decides. |
+| Thresholds of 240 to 300 ms | 18 to 28% without a lease on 6%, against 4 to 9% |
+| Deferring notices at the first sample of 120 ms | Distrust took 828 to 956 ms at p99 on seeds that needed no shedding. |
+| Not asking a suspected gateway for confirmation | One lying gateway degraded 58 to 66% of the time, because shedding peers made the correct one suspected. |
+| A limit of twelve unanswered requests | Dense retries reached it after 630 ms of a roaming gap, and leases lapsed. It is now a time. |
+| Retries after 100, 300 and 600 ms | A dead gateway and one lost frame ended a lease. On an idle channel they now follow after about 105, 215 and 430 ms. At 100, 180 and 315 ms on a busy one too, one of ten seeds of `tenth-of-radio` collapsed. |
+| Dense retries after any recent miss, together with a cap on advice that another gateway's contradicts | `tenth-of-radio` collapsed on five of five seeds, because its advised delay is often under 20 ms. |
+| Treating every rise of the delay as a queue | A step of the round trip to 300 ms ended trust for minutes, [as once before](bugs/long-round-trip-counts-as-overload.md). A steady delay without loss now counts as the path's. |
+| A timestamp of 16 bits | The deterministic simulation found that one very late sync deferred a robot's certificates for good. |
+
+## Left to do
+
+- In the first 10 s after a drop to 5%, robots lack a lease for 40 to 50% of the time. The full queue drops the replies that carry the advice.
+- `failover-600` misses its target: about 30% degraded in the incident. Its contacts are unannounced, so the channel is 85% busy before
+  the failover, and shedding extra syncs delays every new contact.
+- In an incident, notices take 170 µs a second. A robot that has changed gateway gets each from both, twice.
+- Far below the leases' demand, deferred requests waste airtime. On 3%, robots lacked a lease for 63 to 79% of the time, where arithmetic allows about 25%.
+- nl80211 was tested only against the kernel's generic netlink and a scripted reply, without a Wi-Fi device.

@@ -1,0 +1,38 @@
+"""Real agents behind a kernel rate limit, whose queue only the gateway's datagrams enter."""
+
+import time
+
+from .harness import Cluster
+from .harness.agent import wait_for_full_speed
+from .harness.network import limit_uplink
+from .harness.process import run_command
+
+AGENT_COUNT = 12
+SAMPLE_COUNT = 40
+
+
+def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
+    (gateway,) = cluster.start_gateways(1)
+    agents = cluster.start_agents(*(f"amr-{index}" for index in range(AGENT_COUNT)))
+    wait_for_full_speed(agents)
+
+    def measure_percentages() -> tuple[float, float]:
+        """Returns how much of 8 s the agents have a lease, and full speed."""
+        lease_count = full_speed_count = 0
+        for _ in range(SAMPLE_COUNT):
+            time.sleep(0.2)
+            for agent in agents:
+                neighbours = [other.robot_id for other in agents if other is not agent]
+                full_speed_count += agent.has_full_speed(neighbours)
+                lease_count += agent.has_lease()
+        total = SAMPLE_COUNT * AGENT_COUNT
+        return 100 * lease_count / total, 100 * full_speed_count / total
+
+    # The replies need about 45 kbit/s with proofs, and 12 without. The queue holds 500 ms.
+    limit_uplink(24, f"ip sport {gateway.port} 0xffff")
+    run_command("tc qdisc replace dev lo parent 1:1 bfifo limit 1500")
+    measure_percentages()
+    lease_percent, full_speed_percent = measure_percentages()
+    assert lease_percent >= 80 > full_speed_percent
+    run_command("tc qdisc del dev lo root")
+    wait_for_full_speed(agents)
