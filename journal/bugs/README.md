@@ -15,8 +15,9 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (7)
+## Partly fixed (8)
 
+- [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
@@ -25,7 +26,7 @@ mechanism or the release that had it is gone.
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (390)
+## Fixed (389)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -51,7 +52,6 @@ mechanism or the release that had it is gone.
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
 - [A replica with a blocked log did not exit after a fatal error](blocked-log-prevents-fatal-exit.md)
 - [Blocking a word reported success for a robot that stayed trusted](blocked-word-hides-trusted-robot.md)
-- [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [A capitalized ID makes a list revoke excluded robots and omit listed ones](capitalized-id-disables-sections.md)
 - [A challenge waits for longer than its 3 s](challenge-exceeds-its-timeout.md)
 - [A greeting dropped numeric IDs](chat-message-drops-numeric-ids.md)

@@ -6,7 +6,7 @@
 use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
 use crate::field::{DENSE_RADIO, measure_demand_percent, run_overload};
 use crate::field_runs::run_seed;
-use crate::harness::Report;
+use crate::harness::{Report, Scenario};
 
 /// Asserts that each figure in `limits` is at most its limit.
 #[track_caller]
@@ -42,5 +42,18 @@ fn overload_ends_no_lease() {
         let report = run_overload(demand_percent, seed);
         let limits = [("windows/overload/conservative_percent", 0.1)];
         assert_targets("radio-overload-ends-leases", &report, &limits);
+    }
+}
+
+/// The limit is that of `cold-keys`. About one seed in five exceeds it.
+#[test]
+#[ignore = "takes up to a minute"]
+#[should_panic(expected = "known bug boot-without-pair-keys-slows-robots")]
+fn boot_without_pair_keys_keeps_full_speed() {
+    for seed in 1..=40 {
+        let overrides = format!("virtual_time = true\nseed = {seed}");
+        let report = Scenario::read_file("field/cold-boot", &overrides).run_without_violation();
+        let limits = [("windows/boot/degraded_percent", 0.5)];
+        assert_targets("boot-without-pair-keys-slows-robots", &report, &limits);
     }
 }
