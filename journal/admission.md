@@ -53,6 +53,8 @@ Shedding far proofs was not measured by itself. By arithmetic it saves about 25 
 
 ## Left to do
 
+- **`tenth-of-radio` fails on one of the fresh seeds 401 to 410.** Nine are limited for at most 0.003% when steady and 0.012% in the incident.
+  Seed 404 is limited for 39% of the incident, and lacks leases for 11%. The cause is not known. Counting no queued retry as a loss did not help.
 - In the first 10 s after a drop to 5%, robots lack a lease for 40 to 50% of the time. The full queue drops the replies that carry the advice.
 - `failover-600` misses its target: about 30% degraded in the incident. Its contacts are unannounced, so the channel is 85% busy before
   the failover, and shedding extra syncs delays every new contact.
