@@ -7,8 +7,9 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 | Check | Was | Is | Consequence |
 |---|---|---|---|
-| Degraded time of `cold-boot` (`field.rs`) | 0.5%, as an expected failure | 5% | [Ten seeds](cheaper-proofs.md#results-on-fresh-seeds) have 0.1 to 1.0%, down from 9%. Some still miss the old limit, and the known issue was removed. |
-| Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) were not fixed, and no scenario test runs it. |
+| Restart of a site's only gateway (`gateway_restart.rs`) | Passes at a round trip of 40 ms; an expected failure at 60 | Passes at 40; an expected failure at 100 | The test at 60 ms passed for a while, and was removed when the retry timers changed. Nothing tests 60 ms, and the [known issue](bugs/session-probes-delay-restart.md) names 40 again. |
+| Shedding after a path gets longer (`shedding.rs`, a new test) | Ends within five sync periods | Seven | The limit rose with the change that takes more samples while a robot sheds. |
+| Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) remain as known issues, and no scenario test runs it. |
 | Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
 | Seeds of the slow radio | 1 to 30; for the whole fleet also 4803 and 5001 | 1 to 3; for the whole fleet only 4803 and 5001 | The same. The whole fleet now also has a limit on degraded time. |
 | `roaming_gaps_end_no_lease` | Passed | Unchanged | It failed once, and passes again only because [other commits changed the random draws](roaming-margin.md#a-loss-burst-after-a-gap). |
@@ -17,8 +18,9 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | A simulated robot's access point | Unknown | Known at once | An agent polls nl80211 every 2 s, and knows none without Wi-Fi, as in `private-5g`. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
+| A withheld epoch change | An expected failure at 300 ms | Passes if the gateway has the closings | One that missed them still [waits 1 s for each lying source](bugs/withheld-epoch-change-delays-leases.md). A test allows 2 s, and the known issue was removed. |
 | `update_padded_with_redundant_changes_is_not_applied` | A unit test | Deleted | The gateway still prefers the source with the fewest changes, and no test has replaced this one. |
-| The `--control` runs of the converted scripts* | Ran | Deleted | Nothing shows that those tests fail without their fault. |
+| The `--control` runs of the converted scripts* | Repeated a test without its trigger | Deleted | No run shows that the trigger alone causes a failure. |
 | The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 
 ## Justified by a change of the design
@@ -26,7 +28,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Check | Was | Is | Reason |
 |---|---|---|---|
 | Upgrade of the replicas (`test_upgrade.py`, `testing/agents`, `run-playbook`) | All seven in turn, with no slowdown | One, and then six together with the site, in 5 s | [The feed protocol changed](upgrade-order.md#from-040). Decisions in a mixed cluster are still tested. |
-| A lone robot's recovery after silent gateways* | 300 ms, under 100 requests | 1,050 ms, under 30 | It may send no more than usual. A fleet must recover in 300 ms again, because the first sync makes the gateway push to the others. |
+| A lone robot's recovery after silent gateways* | 300 ms, under 100 requests | 1,050 ms, under 30 | It may send no more than usual. A fleet must recover in 300 ms again, because the first sync makes the gateway [push to the others](admission.md). |
 | Return of a one-sided peer to a gateway that delivers again* | 3 s | 15 s | Its only evidence is a retransmission every 2 s. A mutual contact still has 3 s. |
 | Spacing of pushes to a robot | From the second | From the fourth | The gateway allows a burst of three. |
 | A robot's detection of an overload | From its round trips | From the advice of both gateways | Gateways measure the queue. |
@@ -41,6 +43,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 ## Restored
 
+- `cold-boot` has its known issue and its expected failure at 0.5% again, on up to 40 seeds instead of one. A second test passes at 5%.
 - A flooding robot gets at most 420 items through, and a gateway's route expires after 15 s.
 - An upgrade slows a site for at most 5 s, and the next phase checks degraded time.
 - The two `asked_once_a_second` tests count every message, and `assert_deliveries` checks grants, chain signers and indexes.
