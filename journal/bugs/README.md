@@ -15,11 +15,12 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (8)
+## Partly fixed (9)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
+- [Two lying proposers delay consecutive heights, and an acknowledgement takes over 3 s](lying-proposer-keeps-its-turn.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)

@@ -45,6 +45,7 @@ impl Consensus {
                 tip,
                 validators,
                 equivocation_heights: Default::default(),
+                failed_proposers: Vec::new(),
             },
             inbox: Inbox::default(),
             instance: None,
@@ -81,6 +82,11 @@ impl Consensus {
         if tip.height <= self.parameters.tip.height {
             return;
         }
+        let fault_count = self.parameters.validators.get_fault_count_max() as u32;
+        let has_failed = tip.height == self.get_height() && self.get_round() >= fault_count;
+        let failed_rounds = (0..fault_count).filter(|_| has_failed);
+        self.parameters.failed_proposers =
+            Vec::from_iter(failed_rounds.map(|round| self.parameters.select_proposer(round)));
         self.parameters.tip = tip;
         self.parameters.validators = validators;
         let equivocation_heights = &mut self.parameters.equivocation_heights;

@@ -36,6 +36,9 @@ pub(crate) struct Parameters {
     pub(crate) validators: ValidatorSet,
     /// The last height at which each replica was proven to have signed twice, if it is recent.
     pub(crate) equivocation_heights: BTreeMap<ReplicaId, Height>,
+    /// The first f proposers of the previous height, if this replica saw all of their rounds fail. One of
+    /// them can still be the tip's author, because a later proposer repeats a block that has a polka.
+    pub(crate) failed_proposers: Vec<ReplicaId>,
 }
 
 impl Parameters {
@@ -43,12 +46,12 @@ impl Parameters {
         self.validators.select_proposer(&self.tip, round)
     }
 
-    /// Returns whether to prevote nil in `round` at once, because its proposer is known to be faulty.
+    /// Returns whether to prevote nil in `round` at once, because its proposer is faulty or has just failed.
     fn is_round_skipped(&self, round: u32) -> bool {
+        let proposer = self.select_proposer(round);
         (round as usize) < self.validators.get_fault_count_max()
-            && self
-                .equivocation_heights
-                .contains_key(&self.select_proposer(round))
+            && (self.equivocation_heights.contains_key(&proposer)
+                || self.failed_proposers.contains(&proposer))
     }
 
     /// Returns false for a replica that was replaced, or whose key is not in force yet.

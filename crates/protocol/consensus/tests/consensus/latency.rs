@@ -97,6 +97,26 @@ fn lock_of_a_single_replica_does_not_defeat_a_correct_proposer() {
 }
 
 #[test]
+fn proposer_whose_block_commits_after_two_failed_rounds_is_replaced() {
+    // Replicas 2, 5 and 6 prevote the block. Only replica 2 sees a polka, and proposes it again.
+    let mut cluster = create_cluster(|receiver, message| {
+        let statement = message.get_statements()[0].statement;
+        let is_sent = match (message, statement.claim) {
+            (Message::Proposal { .. }, _) => ![3, 4].contains(&receiver),
+            (Message::Vote(_), Claim::Prevote(_)) => receiver <= 2,
+            _ => false,
+        };
+        (receiver < 2 || statement.round == 0 && is_sent).then(|| message.clone())
+    });
+    measure_commit(&mut cluster, 1);
+    let first = &cluster.nodes[2].blocks[0];
+    assert_eq!((first.certificate.round, first.block.author.0), (2, 0));
+    assert!(measure_commit(&mut cluster, 2) <= (2 + 2 + 3) * ONE_WAY_DELAY);
+    assert_eq!(cluster.nodes[2].blocks[1].block.author.0, 2);
+    assert_eq!(measure_commit(&mut cluster, 3), 3 * ONE_WAY_DELAY);
+}
+
+#[test]
 fn votes_shown_to_one_replica_commit_a_block_while_another_replica_rejoins() {
     let mut cluster = create_cluster(|receiver, message| {
         let Statement {
