@@ -51,10 +51,21 @@ Shedding far proofs was not measured by itself. By arithmetic it saves about 25 
 | Treating every rise of the delay as a queue | A step of the round trip to 300 ms ended trust for minutes, [as once before](bugs/long-round-trip-counts-as-overload.md). A steady delay without loss now counts as the path's. |
 | A timestamp of 16 bits | The deterministic simulation found that one very late sync deferred a robot's certificates for good. |
 
+## Four faults that fresh seeds showed
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| A healthy radio's losses were near the 0.3% from which a gateway reports them. Half a site then retried densely, and overloaded a tenth of the radio. Counting no queued retry as a loss did not help. | Outages under 300 ms need 1% of the syncs. | `tenth-of-radio` collapsed on 2 of seeds 401 to 430. | On none of seeds 401 to 490 |
+| After a gateway's death, every second retry went to it, and waited longer each time. A roaming gap and one lost frame then ended a lease. | A gateway with more misses than the others gets the short timeout for every retry. | 3 of 24 seeds | 0 of 24 |
+| A starting robot has no report of losses, so it fell silent after about 13 frames. A burst of 25 frames then lasted 8 to 16 s. | It falls silent only after 32 requests. | `roaming` missed its limits on 5 of 10 seeds. | 0 of 10 |
+| A robot kept the round trips of a gateway whose echo it had found to be false. | It discards them if the echo is 600 ms too old. | Over 0.1% degraded on 2 of seeds 13 to 60, and on seed 1 | On 1 of those, and not on seed 1 |
+
+The last change is within the noise, so the test with false echoes stays marginal. Discarding at any excess also hit correct gateways behind a queue,
+and one cold boot in 27 was then degraded for 7.9%.
+
 ## Left to do
 
-- **`tenth-of-radio` fails on one of the fresh seeds 401 to 410.** Nine are limited for at most 0.003% when steady and 0.012% in the incident.
-  Seed 404 is limited for 39% of the incident, and lacks leases for 11%. The cause is not known. Counting no queued retry as a loss did not help.
+- `roaming-gaps` is limited for up to 6.6% on seven of ten fresh seeds. Before admission, one seed had 0.02%. The cause is not known.
 - In the first 10 s after a drop to 5%, robots lack a lease for 40 to 50% of the time. The full queue drops the replies that carry the advice.
 - `failover-600` misses its target: about 30% degraded in the incident. Its contacts are unannounced, so the channel is 85% busy before
   the failover, and shedding extra syncs delays every new contact.

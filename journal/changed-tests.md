@@ -7,12 +7,12 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 | Check | Was | Is | Consequence |
 |---|---|---|---|
+| False echoes in `faulty_gateway.rs` | Passed | Unchanged | It failed on seed 1, and passes after [a change within the noise](admission.md#four-faults-that-fresh-seeds-showed). |
 | Restart of a site's only gateway (`gateway_restart.rs`) | Passes at a round trip of 40 ms; an expected failure at 60 | Passes at 40; an expected failure at 100 | The test at 60 ms passed for a while, and was removed when the retry timers changed. Nothing tests 60 ms, and the [known issue](bugs/session-probes-delay-restart.md) names 40 again. |
 | Shedding after a path gets longer (`shedding.rs`, a new test) | Ends within five sync periods | Seven | The limit rose with the change that takes more samples while a robot sheds. |
 | Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) remain as known issues, and no scenario test runs it. |
 | Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
 | Seeds of the slow radio | 1 to 30; for the whole fleet also 4803 and 5001 | 1 to 3; for the whole fleet only 4803 and 5001 | The same. The whole fleet now also has a limit on degraded time. |
-| `roaming_gaps_end_no_lease` | Passed | Unchanged | It failed once, and passes again only because [other commits changed the random draws](roaming-margin.md#a-loss-burst-after-a-gap). |
 | A simulated robot's grant table | None | Complete at the first boot, and current after a power loss | An agent writes its table at most every 600 s, and downloads the rest after a crash. Only scenarios with cold pair keys boot without a table. |
 | A simulated robot's preview of a rotation | None | Given to every robot at no airtime | An agent downloads it 10 s to 20 minutes after its start or a rotation. The simulator gives only the first rotation's preview, and none with cold pair keys. |
 | A simulated robot's access point | Unknown | Known at once | An agent polls nl80211 every 2 s, and knows none without Wi-Fi, as in `private-5g`. |

@@ -46,5 +46,4 @@ At cc3a4e16, `roaming` missed both steady limits with seed 1: 0.88% degraded aga
 | One with a lease | About 40 frames in a row, over 2.5 s, which exceeds any gap | 0.44 s without a lease |
 
 A robot sends about two requests a second once a silence outlasts a gap. The emulator counts a loss burst in frames, so the likely cause is that this backoff stretches a burst over seconds.
-Neither was changed: denser retries would add to an overload, and a burst that ends with time would make the emulator more lenient. Unrelated commits have since changed the
-random draws, and seeds 1 to 3 pass with 0.52, 0.63 and 0.51%. Another change can bring such a robot back.
+Half of all seeds had such a starting robot, so it now [retries for longer](admission.md#four-faults-that-fresh-seeds-showed).

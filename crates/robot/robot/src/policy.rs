@@ -82,6 +82,9 @@ pub(crate) const SYNC_ADVANCE_DIVISOR: u32 = 8;
 pub(crate) const OUTAGE_REQUEST_COUNT: u32 = 4;
 /// After an outage of this length, which exceeds a roaming gap, a robot sends only its scheduled syncs.
 pub(crate) const SILENCE_DURATION: Duration = Duration::from_millis(1100);
+/// A robot that has just started cannot know that losses last, so its outage must also have this many
+/// requests. A burst of loss lasts for a number of frames.
+pub(crate) const STARTUP_SILENCE_REQUEST_COUNT: u32 = 32;
 
 // Admission.
 

@@ -208,7 +208,7 @@ impl RenewalClient {
                     .extend(request.map(|request| (gateway, request)));
             }
         }
-        if self.channel.traffic.is_silent(now) || self.channel.links.is_empty() {
+        if self.channel.traffic.is_unreachable(now) || self.channel.links.is_empty() {
             self.failure_reason = ConservativeReason::GatewayUnreachable;
         }
         self.timeout = self.compute_timeout();

@@ -21,7 +21,8 @@ use crate::policy::{
     MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD, OUTAGE_REQUEST_COUNT,
     RECENT_MISS_COUNT, REPEATED_LOSS_COUNT, REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT,
     ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING, RetryPolicy, SESSION_CHECK_TIMEOUT,
-    SILENCE_DURATION, SPARSE_RETRIES, SUSPECTED_MISS_COUNT, SYNC_SPACING,
+    SILENCE_DURATION, SPARSE_RETRIES, STARTUP_SILENCE_REQUEST_COUNT, SUSPECTED_MISS_COUNT,
+    SYNC_SPACING,
 };
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
@@ -67,6 +68,8 @@ pub(crate) struct TrafficControl {
     shedding: Shedding,
     queue_delay: Duration,
     outage_margin: Duration,
+    /// Whether a gateway has reported the site's outages yet.
+    has_outage_report: bool,
     /// When the oldest request since the latest reply of any gateway left.
     unanswered_since: Option<MonotonicTime>,
     unanswered_count: u32,
@@ -87,6 +90,7 @@ impl TrafficControl {
             shedding: Shedding::Nothing,
             queue_delay: Duration::ZERO,
             outage_margin: Duration::ZERO,
+            has_outage_report: false,
             unanswered_since: None,
             unanswered_count: 0,
         }
@@ -259,6 +263,13 @@ impl TrafficControl {
         }
     }
 
+    /// Forgets the samples of `gateway`, whose echoes are false.
+    pub(crate) fn discard_round_trips(&mut self, gateway: usize) {
+        let estimate = &mut self.estimates[gateway];
+        (estimate.round_trip, estimate.base_round_trip) = (None, None);
+        estimate.queue_delay = Duration::ZERO;
+    }
+
     /// Records a request that every gateway answers.
     pub(crate) fn record_request(&mut self, now: MonotonicTime) {
         self.unanswered_since.get_or_insert(now);
@@ -279,6 +290,12 @@ impl TrafficControl {
 
     /// Returns whether no gateway has answered for so long that retries would only load the radio.
     pub(crate) fn is_silent(&self, now: MonotonicTime) -> bool {
+        self.is_unreachable(now)
+            && (self.has_outage_report || self.unanswered_count >= STARTUP_SILENCE_REQUEST_COUNT)
+    }
+
+    /// Returns whether no gateway has answered for longer than a roaming gap.
+    pub(crate) fn is_unreachable(&self, now: MonotonicTime) -> bool {
         self.is_in_outage()
             && self
                 .unanswered_since
@@ -328,9 +345,16 @@ impl TrafficControl {
         gateway: usize,
         timeout_count: u32,
     ) -> Duration {
-        // A gateway that has just missed a reply may be dead.
+        // A gateway that has just missed a reply may be dead. It delays no later retry either, unless
+        // the others have missed as many, as on a full channel.
+        let miss_counts =
+            (self.iter_references(gateway)).map(|index| self.estimates[index].miss_count);
+        let common_miss_count = match timeout_count {
+            0 => 0.0,
+            _ => miss_counts.fold(f32::MAX, f32::min),
+        };
         let is_doubted =
-            timeout_count == 0 && self.estimates[gateway].miss_count >= 2.0 * RECENT_MISS_COUNT;
+            self.estimates[gateway].miss_count - common_miss_count >= 2.0 * RECENT_MISS_COUNT;
         let policy = if is_doubted {
             &DENSE_RETRIES
         } else {

@@ -19,6 +19,7 @@ use super::Robot;
 use crate::error::{DatagramError, ObjectError};
 use crate::event::TrafficClass;
 use crate::peer::{OutboundProofs, ProofScope};
+use crate::policy::REPLY_TIMEOUT_MAX;
 
 /// Covers the rounding of timestamps.
 const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
@@ -205,8 +206,13 @@ impl Robot {
             self.reporter.handle_acknowledgement(now);
             let traffic = &mut self.renewal.channel.traffic;
             // An echo from before that sync is false, and would make the robot wait for its peers.
-            if round_trip > Some(now.saturating_duration_since(sent_at) + ECHO_TOLERANCE) {
+            let elapsed = now.saturating_duration_since(sent_at);
+            if round_trip > Some(elapsed + ECHO_TOLERANCE) {
                 traffic.record_fault(gateway);
+            }
+            // A queue can explain a smaller excess, and the robot then needs its samples.
+            if round_trip > Some(elapsed + REPLY_TIMEOUT_MAX) {
+                traffic.discard_round_trips(gateway);
             }
             if gateway == traffic.get_primary() {
                 traffic.record_outages(Duration::from_millis(schedule.outage_ms.into()));

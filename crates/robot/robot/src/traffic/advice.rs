@@ -123,6 +123,7 @@ impl TrafficControl {
     /// Records the longest recent outage of the site's robots. A longer one than that can follow.
     pub(crate) fn record_outages(&mut self, outage: Duration) {
         self.outage_margin = (outage * 3 / 2).min(OUTAGE_MARGIN_MAX);
+        self.has_outage_report = true;
     }
 
     /// Returns the outage that leases and proofs should outlast.

@@ -15,8 +15,10 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) const OUTAGE_RANGE_MS: RangeInclusive<u16> = 1..=1500;
 /// Outages from this length end leases and proofs, so robots prepare for the third longest.
 const ROAMING_GAP_MS_MIN: u16 = 300;
-/// Otherwise the estimate is the longest outage after this share of the syncs.
-const IGNORED_PER_THOUSAND: u64 = 3;
+/// The share of the syncs that must have such an outage.
+const ROAMING_GAPS_PER_THOUSAND: u64 = 3;
+/// Otherwise the estimate is the longest outage after this share, which a healthy radio does not reach.
+const LOSSES_PER_THOUSAND: u64 = 10;
 const IGNORED_COUNT_MIN: usize = 2;
 
 #[derive(Debug, Default)]
@@ -73,15 +75,15 @@ impl Window {
         {}
         self.sync_counts.push_back((now, total_sync_count));
         let sync_count = total_sync_count - self.sync_counts[0].1;
-        let rank = IGNORED_COUNT_MIN.max((sync_count * IGNORED_PER_THOUSAND / 1000) as usize);
-        if self.outages_ms.len() <= rank {
-            return 0;
-        }
         let mut outages_ms = Vec::from_iter(self.outages_ms.iter().map(|(_, delay_ms)| *delay_ms));
         outages_ms.sort_unstable_by(|left, right| right.cmp(left));
-        match outages_ms[rank] {
+        let find_outage_ms = |per_thousand: u64| {
+            let rank = IGNORED_COUNT_MIN.max((sync_count * per_thousand / 1000) as usize);
+            outages_ms.get(rank).copied().unwrap_or(0)
+        };
+        match find_outage_ms(ROAMING_GAPS_PER_THOUSAND) {
             ROAMING_GAP_MS_MIN.. => outages_ms[IGNORED_COUNT_MIN],
-            outage_ms => outage_ms,
+            _ => find_outage_ms(LOSSES_PER_THOUSAND),
         }
     }
 }
