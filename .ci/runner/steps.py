@@ -45,7 +45,7 @@ def list_steps() -> list[Job | JobSource]:
     return [
         *list_builds(),
         *list_linters(),
-        Job("readme-tests", "cargo test --workspace", Kind.EXCLUSIVE, (TESTS,), 6),
+        Job("readme-tests", "cargo test --workspace --no-fail-fast", Kind.EXCLUSIVE, (TESTS,), 6),
         JobSource("rust", list_rust_jobs, (TESTS, TOOLS)),
         JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE, TOOLS)),
         *list_model_checks(),

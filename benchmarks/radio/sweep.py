@@ -51,17 +51,18 @@ CAPACITY, GAP = "network.radio.capacity_mbit_s", "network.radio.roaming_gap_max_
 GAPS_MS = [250, 500, 1000, 1500, 2000, 3000]
 SWEEPS = {
     "density": Sweep(
-        "Robots per access point", "dense", vary_density("ml-dsa-44"), [60, 120, 180, 250, 300, 400]
-    ),
-    "density-fn-dsa": Sweep(
-        "Robots per access point, FN-DSA-512",
+        "Robots per access point",
         "dense",
-        vary_density("fn-dsa-512"),
-        [120, 250, 300, 350, 400, 500],
+        vary_density("ml-dsa-44+fn-dsa-512"),
+        [250, 400, 500, 600, 800],
     ),
-    "capacity": Sweep(
-        "Capacity, Mbit/s", "slow-radio", vary_key(CAPACITY, 240), [3, 4, 6, 9, 12, 24]
+    "density-ml-dsa": Sweep(
+        "Robots per access point, ML-DSA alone",
+        "dense",
+        vary_density("ml-dsa-44"),
+        [120, 180, 250, 300, 400],
     ),
+    "capacity": Sweep("Capacity, Mbit/s", "slow-radio", vary_key(CAPACITY, 240), [1, 2, 3, 4, 6]),
     "neighbours": Sweep(
         "Neighbours", "crowded", vary_key("neighbours.mean_count", 240), [10, 20, 40, 60, 80]
     ),
@@ -75,7 +76,7 @@ SWEEPS = {
         "Frame overhead, us",
         "slow-radio",
         vary_key("network.radio.frame_overhead_us", 240, f"{CAPACITY}=50"),
-        [100, 300, 600, 1000, 1500],
+        [300, 600, 1000, 1500, 2500],
     ),
     "roaming": Sweep("Longest roaming gap, ms", "roaming", vary_key(GAP, 240), GAPS_MS),
     "early-contacts": Sweep(
@@ -85,7 +86,7 @@ SWEEPS = {
         "Capacity without pair keys, Mbit/s",
         "cold-keys",
         vary_key(CAPACITY, 600, "decisions.bursts=[]"),
-        [9, 12, 18, 24],
+        [4, 6, 9, 12],
     ),
 }
 
