@@ -61,7 +61,8 @@ Shedding far proofs was not measured by itself. By arithmetic it saves about 25 
 | A robot kept the round trips of a gateway whose echo it had found to be false. | It discards them if the echo is 600 ms too old. | Over 0.1% degraded on 2 of seeds 13 to 60, and on seed 1 | On 1 of those, and not on seed 1 |
 
 The last change is within the noise, so the test with false echoes stays marginal. Discarding at any excess also hit correct gateways behind a queue,
-and one cold boot in 27 was then degraded for 7.9%.
+and one cold boot in 27 was then degraded for 7.9%. With a queue of 500 ms, real agents then had a lease for 60% of the time instead of 93%. So a robot keeps
+its samples while it sheds, and those of its only gateway.
 
 ## Left to do
 

@@ -204,14 +204,19 @@ impl Robot {
         let schedule = schedule.unwrap_or_default();
         if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
             self.reporter.handle_acknowledgement(now);
+            let has_other_gateway = self.renewal.channel.links.len() > 1;
             let traffic = &mut self.renewal.channel.traffic;
             // An echo from before that sync is false, and would make the robot wait for its peers.
             let elapsed = now.saturating_duration_since(sent_at);
             if round_trip > Some(elapsed + ECHO_TOLERANCE) {
                 traffic.record_fault(gateway);
             }
-            // A queue can explain a smaller excess, and the robot then needs its samples.
-            if round_trip > Some(elapsed + REPLY_TIMEOUT_MAX) {
+            // A queue can explain the excess, and the robot then needs its samples, as it does those of
+            // its only gateway.
+            if round_trip > Some(elapsed + REPLY_TIMEOUT_MAX)
+                && has_other_gateway
+                && traffic.get_shedding() == Shedding::Nothing
+            {
                 traffic.discard_round_trips(gateway);
             }
             if gateway == traffic.get_primary() {
