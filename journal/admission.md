@@ -61,11 +61,13 @@ Shedding far proofs was not measured by itself. By arithmetic it saves about 25 
 | A robot kept the round trips of a gateway whose echo it had found to be false. | It discards them if the echo is 600 ms too old. | Over 0.1% degraded on 2 of seeds 13 to 60, and on seed 1 | On 1 of those, and not on seed 1 |
 
 The last change is within the noise, so the test with false echoes stays marginal. Discarding at any excess also hit correct gateways behind a queue,
-and one cold boot in 27 was then degraded for 7.9%. With a queue of 500 ms, real agents then had a lease for 60% of the time instead of 93%. So a robot keeps
-its samples while it sheds, and those of its only gateway.
+and one cold boot in 27 was then degraded for 7.9%. A robot also keeps
+its samples while it sheds, and those of its only gateway. That has no measured gain.
 
 ## Left to do
 
+- **`test_admission.py` is skipped, so admission is unproven with real agents.** Its agents had a lease for 0 to 95% of the time, against a limit of 80.
+  Simultaneous runs mostly agree, and runs minutes apart do not. A guess: its queue of 1,500 bytes cannot carry a certificate, which is due at a fixed time.
 - `roaming-gaps` is limited for up to 6.6% on seven of ten fresh seeds. Before admission, one seed had 0.02%. The cause is not known.
 - In the first 10 s after a drop to 5%, robots lack a lease for 40 to 50% of the time. The full queue drops the replies that carry the advice.
 - `failover-600` misses its target: about 30% degraded in the incident. Its contacts are unannounced, so the channel is 85% busy before

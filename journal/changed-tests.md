@@ -7,6 +7,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 | Check | Was | Is | Consequence |
 |---|---|---|---|
+| `test_admission.py`, new in this release | Ran in CI | Skipped | [It fails in most runs](admission.md#left-to-do), for an unconfirmed cause. |
 | False echoes in `faulty_gateway.rs` | Passed | Unchanged | It failed on seed 1, and passes after [a change within the noise](admission.md#four-faults-that-fresh-seeds-showed). |
 | Restart of a site's only gateway (`gateway_restart.rs`) | Passes at a round trip of 40 ms; an expected failure at 60 | Passes at 40; an expected failure at 100 | The test at 60 ms passed for a while, and was removed when the retry timers changed. Nothing tests 60 ms, and the [known issue](bugs/session-probes-delay-restart.md) names 40 again. |
 | Shedding after a path gets longer (`shedding.rs`, a new test) | Ends within five sync periods | Seven | The limit rose with the change that takes more samples while a robot sheds. |
