@@ -86,7 +86,7 @@ pub(crate) fn create_robot_changes() -> [RobotChange; 8] {
         RobotAction::Admit {
             expected_version: 1,
             site_id,
-            zones: create_zones(&[1]),
+            admission: create_zones(&[1]).into(),
         },
         RobotAction::RemoveZones {
             site_id,

@@ -182,9 +182,19 @@ fn is_in_force(entry: &AppliedEntry<'_>, details: &RobotDetails) -> bool {
             .is_none_or(|current| !zones.iter().any(|zone_id| current.contains(zone_id))),
         RobotAction::Reinstate { .. } => is_active || record.status == RobotStatus::Unenrolled,
         RobotAction::Enrol { .. } => is_active,
-        RobotAction::Admit { site_id, zones, .. } => {
-            is_active && find_zones(*site_id).is_some_and(|current| zones.is_subset(current))
+        RobotAction::Admit {
+            site_id, admission, ..
+        } => {
+            is_active
+                && enrolment.is_some_and(|enrolment| {
+                    enrolment.site_id == *site_id && enrolment.has_admission(admission)
+                })
         }
+        RobotAction::SetAdmission {
+            site_id, admission, ..
+        } => enrolment.is_some_and(|enrolment| {
+            enrolment.site_id == *site_id && enrolment.terms == admission.terms
+        }),
         RobotAction::Move { site_id, .. } => find_zones(*site_id).is_some(),
         RobotAction::RotateKey { key_hash, .. } => {
             enrolment.is_some_and(|enrolment| enrolment.key_hash == *key_hash)

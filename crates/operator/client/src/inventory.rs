@@ -120,7 +120,7 @@ fn plan_creation(
             expected_version,
             key_hash: enrolment.key_hash,
             site_id,
-            zones,
+            admission: zones.into(),
             labels: enrolment.labels.clone().unwrap_or_default(),
         });
         actions.extend(get_removal_action(status));

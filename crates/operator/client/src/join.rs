@@ -134,7 +134,7 @@ impl Client {
             id: file.secret.compute_token_id(),
             salt,
             site_id,
-            zones,
+            admission: zones.into(),
             labels: terms.labels,
             expiry: file.expiry,
             robot_count_max: terms.robot_count_max,
@@ -242,7 +242,7 @@ fn describe_token(sites: &SiteDirectory, record: JoinTokenRecord) -> TokenView {
     TokenView {
         id: format_token_id(token.id),
         site: sites.get_site_name(token.site_id),
-        zones: sites.get_zone_names(Some(token.site_id), &token.zones),
+        zones: sites.get_zone_names(Some(token.site_id), &token.admission.zones),
         labels: token.labels.clone(),
         expires_at: format_time(token.expiry),
         count: token.robot_count_max,

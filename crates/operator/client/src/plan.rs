@@ -497,7 +497,8 @@ fn is_already_in_effect(action: &RobotAction, record: &RobotRecord) -> bool {
         .enrolment
         .as_ref()
         .is_some_and(|enrolment| match action {
-            RobotAction::Admit { zones, .. } => zones.is_subset(&enrolment.zones),
+            RobotAction::Admit { admission, .. } => enrolment.has_admission(admission),
+            RobotAction::SetAdmission { admission, .. } => *admission == enrolment.to_admission(),
             RobotAction::RemoveZones { zones, .. } => {
                 !zones.iter().any(|zone| enrolment.zones.contains(zone))
             }

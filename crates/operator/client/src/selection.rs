@@ -363,7 +363,7 @@ impl RobotOperation {
                 RobotAction::Admit {
                     site_id,
                     expected_version,
-                    zones: sites.find_zones(site_id, zones)?,
+                    admission: sites.find_zones(site_id, zones)?.into(),
                 }
             }
             Self::RemoveZones { zones } => {

@@ -178,7 +178,8 @@ impl SiteDirectory {
                 format!(
                     "token {:.16}; {}; labels {}; count {}; expires {}",
                     token.id,
-                    format_zones(&self.get_zone_names(Some(token.site_id), &token.zones)),
+                    format_zones(&self.get_zone_names(Some(token.site_id), &token.admission.zones))
+                        + &self.describe_terms(token.site_id, &token.admission.terms),
                     token.labels,
                     token.robot_count_max,
                     format_time(token.expiry)
@@ -230,6 +231,22 @@ impl SiteDirectory {
         }
     }
 
+    /// Describes each of `terms` after a semicolon.
+    fn describe_terms(&self, site_id: SiteId, terms: &qlease_core::GrantTerms) -> String {
+        let zone_ends = terms.get_zone_ends().iter().map(|(end, zones)| {
+            let names = self.get_zone_names(Some(site_id), zones);
+            format!("; {} until {}", names.join(", "), format_time(*end))
+        });
+        zone_ends
+            .chain(
+                terms
+                    .get_end()
+                    .map(|end| format!("; grant until {}", format_time(end))),
+            )
+            .chain(terms.is_proxied().then(|| "; proxied".into()))
+            .collect()
+    }
+
     pub(crate) fn describe_action(&self, action: &RobotAction) -> String {
         let describe_placement = |site_id, zones| {
             format!(
@@ -238,21 +255,32 @@ impl SiteDirectory {
                 format_zones(&self.get_zone_names(Some(site_id), zones))
             )
         };
+        let describe_admission = |site_id, zones, terms| {
+            describe_placement(site_id, zones) + &self.describe_terms(site_id, terms)
+        };
         match action {
             RobotAction::Enrol {
                 key_hash,
                 site_id,
-                zones,
+                admission,
                 ..
             }
             | RobotAction::EnrolRevoked {
                 key_hash,
                 site_id,
-                zones,
+                admission,
                 ..
-            } => format!("{}; key {key_hash}", describe_placement(*site_id, zones)),
-            RobotAction::Admit { site_id, zones, .. }
-            | RobotAction::RemoveZones { site_id, zones }
+            } => format!(
+                "{}; key {key_hash}",
+                describe_admission(*site_id, &admission.zones, &admission.terms)
+            ),
+            RobotAction::Admit {
+                site_id, admission, ..
+            }
+            | RobotAction::SetAdmission {
+                site_id, admission, ..
+            } => describe_admission(*site_id, &admission.zones, &admission.terms),
+            RobotAction::RemoveZones { site_id, zones }
             | RobotAction::Move { site_id, zones, .. } => describe_placement(*site_id, zones),
             RobotAction::RotateKey { key_hash, .. } => format!("key {key_hash}"),
             RobotAction::SetLabels { labels, .. } => format!("labels {labels}"),
@@ -261,7 +289,7 @@ impl SiteDirectory {
             }
             RobotAction::Receive(arrival) => format!(
                 "{}; key {}; from cluster {}",
-                describe_placement(arrival.site_id, &arrival.zones),
+                describe_admission(arrival.site_id, &arrival.zones, &arrival.terms),
                 arrival.transfer.key_hash,
                 arrival.transfer.peer
             ),

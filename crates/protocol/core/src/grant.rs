@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 use smallvec::SmallVec;
 
 use crate::codec::create_data_error;
-use crate::{Digest, GrantIndex, RobotId, ZoneId};
+use crate::{Admission, Digest, GrantIndex, GrantTerms, RobotId, ZoneId};
 
 /// The most zones in one site. A zone set then takes at most 129 bytes.
 pub const ZONE_COUNT_MAX: usize = 1024;
 
 /// The permission of one robot, identified by its key, to be trusted in some zones of a site.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Grant {
     /// The robot.
     pub robot: RobotId,
@@ -18,8 +18,10 @@ pub struct Grant {
     pub index: GrantIndex,
     /// The result of [`compute_robot_key_hash`] for the robot's public key.
     pub key_hash: Digest,
-    /// The zones to which the robot is admitted.
+    /// The zones to which the robot is admitted, each until its end in `terms`.
     pub zones: ZoneSet,
+    /// The end times, which every verifier enforces (R15), and the mark of a proxied vehicle.
+    pub terms: GrantTerms,
     /// The robot's version (R5) when the grant last changed.
     pub version: u64,
 }
@@ -28,6 +30,29 @@ impl Grant {
     /// Computes the grant's Merkle leaf.
     pub fn compute_leaf_hash(&self) -> Digest {
         Digest::compute("qlease/grant", self)
+    }
+}
+
+impl BorshSerialize for Grant {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.robot, self.index, self.key_hash).serialize(writer)?;
+        self.terms.write_admission(&self.zones, writer)?;
+        self.version.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Grant {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (robot, index, key_hash, Admission { zones, terms }, version) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            robot,
+            index,
+            key_hash,
+            zones,
+            terms,
+            version,
+        })
     }
 }
 
@@ -137,7 +162,15 @@ impl BorshSerialize for ZoneSet {
 
 impl BorshDeserialize for ZoneSet {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let size = usize::from(u8::deserialize_reader(reader)?);
+        let size = u8::deserialize_reader(reader)?;
+        Self::read_bitmap(reader, size)
+    }
+}
+
+impl ZoneSet {
+    /// Reads the bitmap that follows the length byte `size`.
+    pub(crate) fn read_bitmap(reader: &mut impl io::Read, size: u8) -> io::Result<Self> {
+        let size = usize::from(size);
         if size * 8 > ZONE_COUNT_MAX {
             return Err(create_data_error(format_args!(
                 "zone bitmap of {size} bytes exceeds {ZONE_COUNT_MAX} zones"

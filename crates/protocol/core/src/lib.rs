@@ -34,6 +34,7 @@ pub mod floor_plan;
 mod fn_dsa;
 pub mod grant;
 pub mod grant_table;
+pub mod grant_terms;
 pub mod header;
 pub mod id;
 pub mod join;
@@ -66,6 +67,7 @@ pub use epoch::{Closing, ClosingStatement, EpochChange};
 pub use error::VerifyError;
 pub use grant::{Grant, ZoneSet};
 pub use grant_table::GrantTable;
+pub use grant_terms::{Admission, GrantTerms};
 pub use header::{RemovalSet, SiteHeader};
 pub use id::{
     ClusterId, Epoch, GrantIndex, Height, ReplicaId, RobotId, SiteId, SiteVersion, ZoneId,

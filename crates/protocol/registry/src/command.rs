@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::read_bounded_vec;
-use qlease_core::{Digest, ReplicaId, ReplicaKeys, RobotId, SiteId, ZoneSet};
+use qlease_core::{Admission, Digest, ReplicaId, ReplicaKeys, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -145,19 +145,19 @@ pub struct RobotChange {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[allow(missing_docs, reason = "the fields are those of `Enrolment`")]
 pub enum RobotAction {
-    /// Binds a key to the ID and admits the robot to `zones` of a site.
+    /// Binds a key to the ID and admits the robot to zones of a site.
     Enrol {
         expected_version: u64,
         key_hash: Digest,
         site_id: SiteId,
-        zones: ZoneSet,
+        admission: Admission,
         labels: Labels,
     },
-    /// Adds `zones` to those of an active robot of that site.
+    /// Adds zones to those of an active robot of that site, by [`Admission::add_zones`].
     Admit {
         expected_version: u64,
         site_id: SiteId,
-        zones: ZoneSet,
+        admission: Admission,
     },
     /// Removes `zones` from those of the robot, if it is in that site.
     RemoveZones { site_id: SiteId, zones: ZoneSet },
@@ -166,7 +166,8 @@ pub enum RobotAction {
     Revoke,
     /// Lifts every revocation and restores the robot's zones.
     Reinstate { expected_version: u64 },
-    /// Replaces the robot's site and zones. A revoked robot stays revoked.
+    /// Replaces the robot's site and zones. A revoked robot stays revoked. The terms stay, except for
+    /// the ends of the zones that the robot leaves.
     Move {
         expected_version: u64,
         site_id: SiteId,
@@ -199,7 +200,7 @@ pub enum RobotAction {
         expected_version: u64,
         key_hash: Digest,
         site_id: SiteId,
-        zones: ZoneSet,
+        admission: Admission,
         labels: Labels,
     },
     /// Does `Retire` for a revoked or retired robot that has not changed since `expected_version`.
@@ -214,6 +215,12 @@ pub enum RobotAction {
     CancelTransfer { expected_version: u64 },
     /// Does `Revoke`, and also applies while the robot is incoming by this move.
     RevokeIncoming { transfer_id: Digest },
+    /// Replaces the zones and terms of a robot of that site. A revoked robot stays revoked.
+    SetAdmission {
+        expected_version: u64,
+        site_id: SiteId,
+        admission: Admission,
+    },
 }
 
 impl RobotAction {
@@ -236,6 +243,9 @@ impl RobotAction {
             | Self::Admit {
                 expected_version, ..
             }
+            | Self::SetAdmission {
+                expected_version, ..
+            }
             | Self::Reinstate { expected_version }
             | Self::Release { expected_version }
             | Self::Activate { expected_version }
@@ -253,6 +263,17 @@ impl RobotAction {
             | Self::SetLabels {
                 expected_version, ..
             } => Some(*expected_version),
+        }
+    }
+
+    /// Returns the zones and terms that the action gives, if it can have terms.
+    pub fn get_admission(&self) -> Option<&Admission> {
+        match self {
+            Self::Enrol { admission, .. }
+            | Self::EnrolRevoked { admission, .. }
+            | Self::Admit { admission, .. }
+            | Self::SetAdmission { admission, .. } => Some(admission),
+            _ => None,
         }
     }
 
@@ -293,10 +314,12 @@ impl RobotAction {
             | Self::Move { .. }
             | Self::Depart(_)
             | Self::RevokeIncoming { .. }
+            | Self::SetAdmission { .. }
             | Self::RotateKey { .. } => true,
+            // The zone may have had a later end, or none.
+            Self::Admit { admission, .. } => !admission.terms.is_default(),
             Self::Enrol { .. }
             | Self::EnrolRevoked { .. }
-            | Self::Admit { .. }
             | Self::Reinstate { .. }
             | Self::SetLabels { .. }
             | Self::LiftRevocation { .. }
@@ -308,7 +331,7 @@ impl RobotAction {
     }
 
     /// Every result of [`Self::get_name`].
-    pub const NAMES: [&str; 17] = [
+    pub const NAMES: [&str; 18] = [
         "enrol",
         "admit",
         "remove_zones",
@@ -326,6 +349,7 @@ impl RobotAction {
         "depart",
         "activate",
         "cancel_move",
+        "set_admission",
     ];
 
     /// Returns the name that output and the audit log use.
@@ -348,6 +372,7 @@ impl RobotAction {
             Self::Depart(_) => "depart",
             Self::Activate { .. } => "activate",
             Self::CancelTransfer { .. } => "cancel_move",
+            Self::SetAdmission { .. } => "set_admission",
         }
     }
 }

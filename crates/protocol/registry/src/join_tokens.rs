@@ -4,10 +4,11 @@
 //! the token only restricts it. Replicas do not know the secret.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, SiteId, WallTime, ZoneSet};
+use qlease_core::{Admission, Digest, SiteId, WallTime};
 
 use crate::limits::SITE_JOIN_TOKEN_COUNT_MAX;
 use crate::records::StateRecord;
+use crate::robot_change::check_terms;
 use crate::{EntryError, Labels, Registry, RobotAction, RobotChange};
 
 /// The public terms of a join token.
@@ -19,8 +20,8 @@ pub struct JoinToken {
     pub salt: [u8; 16],
     /// The site of approved robots.
     pub site_id: SiteId,
-    /// Their zones.
-    pub zones: ZoneSet,
+    /// Their zones, and the terms of their grants.
+    pub admission: Admission,
     /// Their labels.
     pub labels: Labels,
     /// An approval must be signed before this time.
@@ -30,15 +31,31 @@ pub struct JoinToken {
 }
 
 impl JoinToken {
-    /// Creates the only action that an approval with this token may hold.
+    /// Creates the action of an approval. That may shorten the grant, or mark it as proxied.
     pub fn create_enrolment(&self, expected_version: u64, key_hash: Digest) -> RobotAction {
         RobotAction::Enrol {
             expected_version,
             key_hash,
             site_id: self.site_id,
-            zones: self.zones.clone(),
+            admission: self.admission.clone(),
             labels: self.labels.clone(),
         }
+    }
+
+    fn covers_action(&self, action: &RobotAction) -> bool {
+        let RobotAction::Enrol {
+            site_id,
+            admission,
+            labels,
+            ..
+        } = action
+        else {
+            return false;
+        };
+        let Admission { zones, terms } = &self.admission;
+        (*site_id, &admission.zones, labels) == (self.site_id, zones, &self.labels)
+            && !terms.ends_before(&admission.terms, zones)
+            && (admission.terms.is_proxied() || !terms.is_proxied())
     }
 
     /// Returns the value by which decisions name the token.
@@ -99,7 +116,8 @@ impl Registry {
         let site_id = token.site_id;
         self.get_site(site_id)
             .ok_or(EntryError::UnknownSite { site_id })?
-            .check_zones(&token.zones)?;
+            .check_zones(&token.admission.zones)?;
+        check_terms(&token.admission.terms, &token.admission.zones)?;
         if self.find_join_token(token.get_key()).is_ok() {
             return Err(EntryError::JoinTokenExists);
         }
@@ -143,11 +161,10 @@ impl Registry {
     ) -> Result<(), EntryError> {
         let (_, record) = self.find_join_token(key)?;
         record.check_approval(time, changes.len())?;
-        let is_covered = |change: &RobotChange| {
-            matches!(change.action, RobotAction::Enrol { expected_version, key_hash, .. }
-                if change.action == record.token.create_enrolment(expected_version, key_hash))
-        };
-        if !changes.iter().all(is_covered) {
+        if !changes
+            .iter()
+            .all(|change| record.token.covers_action(&change.action))
+        {
             return Err(EntryError::JoinTokenTerms);
         }
         Ok(())

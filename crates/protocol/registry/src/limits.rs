@@ -51,7 +51,7 @@ pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;
 pub const RESPONSE_SIZE_MAX: usize = 4 << 20;
 /// A page of sites or log entries ends with the item that takes it past this size, in bytes.
 pub const PAGE_SIZE_BYTES: usize = 1 << 20;
-/// Most robots in one page or look-up. The largest record takes about 530 bytes.
+/// Most robots in one page or look-up. The largest record takes about 690 bytes.
 pub const PAGE_ROBOT_COUNT_MAX: usize = 5000;
 /// Most key hashes in one page.
 pub const PAGE_KEY_COUNT_MAX: usize = PAGE_SIZE_BYTES / size_of::<qlease_core::Digest>();

@@ -230,7 +230,9 @@ pub enum EntryError {
          robots to approve"
     )]
     JoinTokenCount { remaining_count: u32 },
-    #[error("an entry is not an enrolment with the site, zones and labels of the join token")]
+    #[error(
+        "an entry is not an enrolment with the site, zones, labels and end time of the join token"
+    )]
     JoinTokenTerms,
     #[error("published gateway addresses would take more than {DIRECTORY_SIZE_MAX} bytes")]
     GatewayDirectoryFull,
@@ -256,4 +258,10 @@ pub enum EntryError {
         "another robot with this ID has left this cell; an administrator must release the ID here"
     )]
     OtherRobotDeparted,
+    #[error("the entry has terms that do not belong to its zones")]
+    InvalidTerms,
+    #[error(
+        "robot's zones would have too many different end times; give several zones the same end"
+    )]
+    TooManyZoneEnds,
 }

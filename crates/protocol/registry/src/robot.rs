@@ -3,8 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{Digest, Grant, GrantIndex, RobotId, SiteId, ZoneSet};
+use borsh::{BorshDeserialize, BorshSerialize, io};
+use qlease_core::{Admission, Digest, Grant, GrantIndex, GrantTerms, RobotId, SiteId, ZoneSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{Labels, RobotAction};
@@ -53,7 +53,7 @@ pub enum RobotStatus {
 }
 
 /// The key and placement of an enrolled robot. A revoked robot keeps them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Enrolment {
     /// The hash of the robot's public key.
     pub key_hash: Digest,
@@ -65,8 +65,60 @@ pub struct Enrolment {
     pub grant_version: u64,
     /// The zones to which the robot is admitted.
     pub zones: ZoneSet,
+    /// The end times and the mark of the robot's grant.
+    pub terms: GrantTerms,
     /// The robot's labels.
     pub labels: Labels,
+}
+
+impl Enrolment {
+    /// Returns a copy of the zones and terms.
+    pub fn to_admission(&self) -> Admission {
+        Admission {
+            zones: self.zones.clone(),
+            terms: self.terms.clone(),
+        }
+    }
+
+    /// Returns whether the robot has the zones of `admission`, each with the same end of its own.
+    pub fn has_admission(&self, admission: &Admission) -> bool {
+        self.to_admission().add_zones(admission) == self.to_admission()
+    }
+
+    fn set_admission(&mut self, Admission { zones, terms }: Admission) {
+        self.terms = terms.retain_zone_ends(|zone_id| zones.contains(zone_id));
+        self.zones = zones;
+    }
+}
+
+impl BorshSerialize for Enrolment {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (
+            self.key_hash,
+            self.site_id,
+            self.grant_index,
+            self.grant_version,
+        );
+        BorshSerialize::serialize(&fields, writer)?;
+        self.terms.write_admission(&self.zones, writer)?;
+        BorshSerialize::serialize(&self.labels, writer)
+    }
+}
+
+impl BorshDeserialize for Enrolment {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (key_hash, site_id, grant_index, grant_version, Admission { zones, terms }, labels) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self {
+            key_hash,
+            site_id,
+            grant_index,
+            grant_version,
+            zones,
+            terms,
+            labels,
+        })
+    }
 }
 
 impl RobotRecord {
@@ -89,6 +141,7 @@ impl RobotRecord {
             index: enrolment.grant_index,
             key_hash: enrolment.key_hash,
             zones: enrolment.zones.clone(),
+            terms: enrolment.terms.clone(),
             version: enrolment.grant_version,
         })
     }
@@ -105,14 +158,14 @@ impl RobotRecord {
                 RobotAction::Enrol {
                     key_hash,
                     site_id,
-                    zones,
+                    admission,
                     labels,
                     ..
                 }
                 | RobotAction::EnrolRevoked {
                     key_hash,
                     site_id,
-                    zones,
+                    admission,
                     labels,
                     ..
                 },
@@ -126,12 +179,16 @@ impl RobotRecord {
                     site_id: *site_id,
                     grant_index,
                     grant_version: self.version,
-                    zones: zones.clone(),
+                    zones: admission.zones.clone(),
+                    terms: admission.terms.clone(),
                     labels: labels.clone(),
                 });
             }
-            (RobotAction::Admit { zones, .. }, Some(enrolment)) => {
-                enrolment.zones.extend(zones.iter())
+            (RobotAction::Admit { admission, .. }, Some(enrolment)) => {
+                enrolment.set_admission(enrolment.to_admission().add_zones(admission))
+            }
+            (RobotAction::SetAdmission { admission, .. }, Some(enrolment)) => {
+                enrolment.set_admission(admission.clone())
             }
             (RobotAction::RemoveZones { site_id, zones }, Some(enrolment))
                 if enrolment.site_id == *site_id =>
@@ -139,6 +196,7 @@ impl RobotRecord {
                 zones
                     .iter()
                     .for_each(|zone_id| enrolment.zones.remove(zone_id));
+                enrolment.set_admission(enrolment.to_admission());
             }
             _ if action.is_revocation()
                 && !matches!(self.status, RobotStatus::Retired | RobotStatus::Incoming) =>
@@ -153,6 +211,7 @@ impl RobotRecord {
                     grant_index,
                     grant_version: self.version,
                     zones: arrival.zones.clone(),
+                    terms: arrival.terms.clone(),
                     labels: arrival.labels.clone(),
                 });
             }
@@ -168,8 +227,12 @@ impl RobotRecord {
             }
             (RobotAction::Reinstate { .. }, Some(_)) => self.status = RobotStatus::Active,
             (RobotAction::Move { site_id, zones, .. }, Some(enrolment)) => {
+                let is_same_site = enrolment.site_id == *site_id;
                 (enrolment.site_id, enrolment.grant_index) = (*site_id, grant_index);
-                enrolment.zones = zones.clone();
+                enrolment.set_admission(Admission {
+                    zones: zones.clone(),
+                    terms: enrolment.terms.clone().retain_zone_ends(|_| is_same_site),
+                });
             }
             (RobotAction::Retire | RobotAction::RetireInactive { .. }, _) => {
                 (self.status, self.enrolment) = (RobotStatus::Retired, None);

@@ -3,7 +3,7 @@
 //! An entry works on a copy of the robot's record, so a rejected entry changes nothing. An action
 //! has at most one side effect that can fail, index allocation or lifting a revocation, and it is last.
 
-use qlease_core::{Digest, GrantIndex, RobotId, SiteId, WallTime, ZoneSet};
+use qlease_core::{Digest, GrantIndex, GrantTerms, RobotId, SiteId, WallTime, ZoneSet};
 
 use crate::block::PendingChanges;
 use crate::limits::{EARLIER_REVOCATION_COUNT_MAX, RECORDED_REVOCATION_COUNT_MAX};
@@ -154,18 +154,18 @@ impl Registry {
             RobotAction::Enrol {
                 key_hash,
                 site_id,
-                zones,
+                admission,
                 ..
             }
             | RobotAction::EnrolRevoked {
                 key_hash,
                 site_id,
-                zones,
+                admission,
                 ..
             } => {
                 self.check_key_unused(key_hash)?;
                 return self
-                    .check_destination(*site_id, zones, role)?
+                    .check_destination(*site_id, &admission.zones, role)?
                     .allocate_index();
             }
             RobotAction::Receive(arrival) => {
@@ -176,11 +176,16 @@ impl Registry {
                 return (self.check_destination(arrival.site_id, &arrival.zones, role)?)
                     .allocate_index();
             }
-            RobotAction::Admit { site_id, zones, .. } => {
+            RobotAction::Admit {
+                site_id, admission, ..
+            }
+            | RobotAction::SetAdmission {
+                site_id, admission, ..
+            } => {
                 if enrolment?.site_id != *site_id {
                     return Err(EntryError::WrongSite);
                 }
-                self.check_destination(*site_id, zones, role)?;
+                self.check_destination(*site_id, &admission.zones, role)?;
             }
             RobotAction::Move { site_id, zones, .. } => {
                 let is_other_site = enrolment?.site_id != *site_id;
@@ -276,8 +281,33 @@ impl RobotAction {
         // The cause tells even a responder to look in another cell.
         check_transfer_status(record, self)?;
         check_permission(role, record, self)?;
-        check_precondition(record, self)
+        check_precondition(record, self)?;
+        match (self, &record.enrolment) {
+            (Self::Admit { admission, .. }, Some(enrolment)) => {
+                // These would be ignored: they are not terms of single zones.
+                if admission.terms.get_end().is_some() || admission.terms.is_proxied() {
+                    return Err(EntryError::InvalidTerms);
+                }
+                check_terms(&admission.terms, &admission.zones)?;
+                let result = enrolment.to_admission().add_zones(admission);
+                check_terms(&result.terms, &result.zones)
+            }
+            (Self::Receive(arrival), _) => check_terms(&arrival.terms, &arrival.zones),
+            _ => (self.get_admission()).map_or(Ok(()), |admission| {
+                check_terms(&admission.terms, &admission.zones)
+            }),
+        }
     }
+}
+
+pub(crate) fn check_terms(terms: &GrantTerms, zones: &ZoneSet) -> Result<(), EntryError> {
+    if !(terms.get_zone_ends().iter()).all(|(_, ending)| ending.is_subset(zones)) {
+        return Err(EntryError::InvalidTerms);
+    }
+    if terms.is_too_large() {
+        return Err(EntryError::TooManyZoneEnds);
+    }
+    Ok(())
 }
 
 /// A robot belongs to the operators of its site. An ID without a site can be blocked by any

@@ -95,9 +95,9 @@ impl RobotFacts {
         self.has_been_active |= previous.status == RobotStatus::Active;
         let is_first = action.get_expected_version() == Some(0);
         match action {
-            RobotAction::Admit { .. } | RobotAction::Move { .. } => {
-                self.trust_added_sequence = sequence
-            }
+            RobotAction::Admit { .. }
+            | RobotAction::Move { .. }
+            | RobotAction::SetAdmission { .. } => self.trust_added_sequence = sequence,
             RobotAction::Enrol { .. } if is_first => self.enrolment_sequence = sequence,
             _ if action.adds_trust() => {
                 (self.trust_added_sequence, self.trust_restored_sequence) = (sequence, sequence);

@@ -91,6 +91,12 @@ impl Command {
                 .map(|change| change.action.get_rules_version())
                 .max()
                 .unwrap_or_default(),
+            Self::CreateJoinToken(token) if !token.admission.terms.is_default() => RulesVersion::V5,
+            Self::ApproveRobots(_, changes)
+                if changes.iter().any(|change| change.action.has_terms()) =>
+            {
+                RulesVersion::V5
+            }
             Self::CreateSite(_) | Self::AddZones { .. } | Self::RetireRobotKeys(_) => {
                 RulesVersion::V1
             }
@@ -123,9 +129,15 @@ impl Command {
 }
 
 impl RobotAction {
+    fn has_terms(&self) -> bool {
+        self.get_admission()
+            .is_some_and(|admission| !admission.terms.is_default())
+    }
+
     /// Returns the first rules version whose replicas can decode the action.
     pub fn get_rules_version(&self) -> RulesVersion {
         match self {
+            _ if self.has_terms() => RulesVersion::V5,
             Self::Enrol { .. }
             | Self::Admit { .. }
             | Self::RemoveZones { .. }
@@ -142,6 +154,7 @@ impl RobotAction {
             | Self::Depart(_)
             | Self::Activate { .. }
             | Self::CancelTransfer { .. }
+            | Self::SetAdmission { .. }
             | Self::RevokeIncoming { .. } => RulesVersion::V5,
         }
     }

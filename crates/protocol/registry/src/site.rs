@@ -230,6 +230,9 @@ impl Site {
 fn is_removal(previous: &Grant, current: Option<&Grant>) -> bool {
     // A key belongs to one ID forever, so equal keys imply the same robot.
     current.is_none_or(|current| {
-        current.key_hash != previous.key_hash || !previous.zones.is_subset(&current.zones)
+        current.key_hash != previous.key_hash
+            || !previous.zones.is_subset(&current.zones)
+            || current.terms.ends_before(&previous.terms, &previous.zones)
+            || current.terms.is_proxied() != previous.terms.is_proxied()
     })
 }

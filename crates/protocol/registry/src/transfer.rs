@@ -9,7 +9,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::read_bounded_vec;
-use qlease_core::{ClusterId, Digest, SiteId, ZoneSet};
+use qlease_core::{ClusterId, Digest, GrantTerms, SiteId, ZoneSet};
 
 use crate::limits::RECORDED_REVOCATION_COUNT_MAX;
 use crate::{
@@ -40,6 +40,7 @@ pub struct Arrival {
     pub transfer: Transfer,
     pub site_id: SiteId,
     pub zones: ZoneSet,
+    pub terms: GrantTerms,
     pub labels: Labels,
     /// The revocations that cover the robot at the source.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, RECORDED_REVOCATION_COUNT_MAX>")]

@@ -115,7 +115,7 @@ impl SiteTable {
                 continue;
             };
             if self.holder_versions[index.0 as usize] <= request.known.get_version(index) {
-                let key = (&grant.zones, grant.version);
+                let key = (&grant.zones, &grant.terms, grant.version);
                 let indexes = zone_changes.entry(key).or_insert_with(|| {
                     size += measure_size(&(key, [index].into_iter().collect::<RemovalSet>()));
                     Vec::new()
@@ -136,8 +136,9 @@ impl SiteTable {
         }
         let zone_changes = zone_changes
             .into_iter()
-            .map(|((zones, version), indexes)| ZoneChange {
+            .map(|((zones, terms, version), indexes)| ZoneChange {
                 zones: zones.clone(),
+                terms: terms.clone(),
                 version,
                 indexes: indexes.into_iter().collect(),
             });

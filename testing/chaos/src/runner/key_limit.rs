@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use qlease_client::Client;
-use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
+use qlease_core::{Digest, RobotId, SiteId};
 use qlease_registry::limits::SITE_RETIRED_KEY_COUNT_MAX;
 use qlease_registry::{
     Command, DECISION_ENTRY_COUNT_MAX, Labels, LimitScope, Outcome, RobotAction, RobotChange,
@@ -62,7 +62,7 @@ async fn bind_keys(client: &Client, site_id: SiteId, versions: &[u64]) -> Result
                 expected_version,
                 key_hash,
                 site_id,
-                zones: ZoneSet::default(),
+                admission: Default::default(),
                 labels: Labels::default(),
             },
             _ => RobotAction::RotateKey {

@@ -443,7 +443,7 @@ fn create_enrolment(robot: u8) -> RobotChange {
         expected_version: 0,
         key_hash: create_robot_key(robot).get_key_hash(),
         site_id: to_site_id(ROBOT_SITES[usize::from(robot)]),
-        zones: (0..ZONE_COUNT).map(ZoneId).collect(),
+        admission: (0..ZONE_COUNT).map(ZoneId).collect(),
         labels: Labels::default(),
     };
     RobotChange {
@@ -459,7 +459,7 @@ fn convert_action(action: &Action, expected_version: u64, site: u8) -> RobotActi
         Action::Admit { zones } => RobotAction::Admit {
             site_id,
             expected_version,
-            zones: to_zone_set(zones),
+            admission: to_zone_set(zones).into(),
         },
         Action::RemoveZones { zones } => RobotAction::RemoveZones {
             site_id,

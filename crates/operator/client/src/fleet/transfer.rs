@@ -207,6 +207,7 @@ fn create_arrival(
         },
         site_id,
         zones: zones.clone(),
+        terms: enrolment.terms.retain_zone_ends(|_| false),
         labels: enrolment.labels,
         revocations: Vec::from_iter(revocations.iter().map(|revocation| revocation.digest)),
     })))

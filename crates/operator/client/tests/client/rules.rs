@@ -115,7 +115,7 @@ async fn a_site_lists_the_same_untrusted_robots_whichever_rules_changed_them() {
         expected_version: 0,
         key_hash: hash_key(key),
         site_id: north,
-        zones: ZoneSet::default(),
+        admission: Default::default(),
         labels: format!("serial={serial_number}").parse().unwrap(),
     };
     let mut steps = Vec::from_iter(

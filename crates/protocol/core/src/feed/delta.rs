@@ -10,7 +10,9 @@ use borsh::{BorshDeserialize, BorshSerialize, io};
 
 use crate::codec::{create_data_error, read_bounded_vec, read_element_count};
 use crate::merkle::LEAF_COUNT_MAX;
-use crate::{Grant, GrantIndex, MerkleProof, RemovalSet, SiteHeader, SiteVersion, ZoneSet};
+use crate::{
+    Grant, GrantIndex, GrantTerms, MerkleProof, RemovalSet, SiteHeader, SiteVersion, ZoneSet,
+};
 
 /// The most headers in a [`SiteDelta`].
 pub const DELTA_HEADER_COUNT_MAX: usize = 256;
@@ -108,11 +110,13 @@ impl SiteDelta {
     }
 }
 
-/// The new zones and version of some grants, which are otherwise unchanged.
+/// The new zones, terms and version of some grants, which are otherwise unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ZoneChange {
     /// [`Grant::zones`].
     pub zones: ZoneSet,
+    /// [`Grant::terms`].
+    pub terms: GrantTerms,
     /// [`Grant::version`].
     pub version: u64,
     /// The grants' indexes.
@@ -124,6 +128,7 @@ impl ZoneChange {
     pub fn apply_to(&self, grant: &Grant) -> Grant {
         Grant {
             zones: self.zones.clone(),
+            terms: self.terms.clone(),
             version: self.version,
             ..grant.clone()
         }

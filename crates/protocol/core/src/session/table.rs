@@ -13,7 +13,7 @@ use super::compact::{
     write_list, write_number, write_version,
 };
 use crate::grant_table::GrantChange;
-use crate::{Grant, GrantIndex, SiteVersion};
+use crate::{Admission, Grant, GrantIndex, SiteVersion};
 
 /// Where a pass continues.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,7 +67,8 @@ impl BorshSerialize for GrantChange {
         let Self::Set(grant) = self else {
             return false.serialize(writer);
         };
-        (true, &grant.robot, grant.key_hash, &grant.zones).serialize(writer)?;
+        (true, &grant.robot, grant.key_hash).serialize(writer)?;
+        grant.terms.write_admission(&grant.zones, writer)?;
         write_number(grant.version, writer)
     }
 }
@@ -77,11 +78,12 @@ impl BorshDeserialize for GrantChange {
         let index = read_index(reader)?;
         Ok(match BorshDeserialize::deserialize_reader(reader)? {
             None => Self::Delete(index),
-            Some((robot, key_hash, zones)) => Self::Set(Grant {
+            Some((robot, key_hash, Admission { zones, terms })) => Self::Set(Grant {
                 robot,
                 index,
                 key_hash,
                 zones,
+                terms,
                 version: read_number(reader)?,
             }),
         })

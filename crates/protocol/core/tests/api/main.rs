@@ -3,6 +3,7 @@
 mod cluster;
 mod feed;
 mod grant_table;
+mod grant_terms;
 mod lease;
 mod radio;
 mod site;

@@ -247,7 +247,7 @@ pub(crate) fn create_admission(expected_version: u64, site: &str, zone: u16) -> 
     RobotAction::Admit {
         expected_version,
         site_id: SiteId::from_name(site),
-        zones: create_zones(&[zone]),
+        admission: create_zones(&[zone]).into(),
     }
 }
 

@@ -12,7 +12,7 @@ fn create_token(index: usize) -> JoinToken {
         id: Digest::compute("token", &index),
         salt: [0; 16],
         site_id: SiteId::from_name("north"),
-        zones: [qlease_core::ZoneId(1)].into_iter().collect(),
+        admission: [qlease_core::ZoneId(1)].into_iter().collect(),
         labels: "batch=1".parse().unwrap(),
         expiry: WallTime(2),
         robot_count_max: 2,
@@ -51,7 +51,10 @@ fn token_enrols_its_count_also_across_a_restart() {
         );
         fixture.registry = fixture.restore_registry();
     }
-    assert_eq!(fixture.get_granted_zones("b", "north"), Some(token.zones));
+    assert_eq!(
+        fixture.get_granted_zones("b", "north"),
+        Some(token.admission.zones)
+    );
     assert_eq!(fixture.replay_log().iter_robots().len(), 2);
 }
 
@@ -77,7 +80,7 @@ fn approval_needs_a_usable_token_and_its_terms() {
         ..create_token(1)
     };
     let altered = JoinToken {
-        zones: Default::default(),
+        admission: Default::default(),
         ..token.clone()
     };
     for (command, expected) in [
@@ -108,6 +111,38 @@ fn approval_needs_a_usable_token_and_its_terms() {
         assert_eq!(apply_command(&mut fixture, command), expected);
     }
     assert_eq!(fixture.registry.iter_robots().len(), 0);
+}
+
+#[test]
+fn r15_approval_can_shorten_or_mark_the_grant_but_not_extend_it() {
+    let create_variant = |end: Option<u64>, is_proxied| {
+        let mut token = create_token(0);
+        token.admission.terms =
+            (token.admission.terms.with_end(end.map(WallTime))).with_proxied(is_proxied);
+        token
+    };
+    let mut fixture = Fixture::new();
+    let creation = Command::CreateJoinToken(create_variant(Some(50), false));
+    apply_command(&mut fixture, creation).unwrap();
+    for (id, end, is_proxied, expected) in [
+        ("a", None, false, Err(EntryError::JoinTokenTerms)),
+        ("a", Some(51), false, Err(EntryError::JoinTokenTerms)),
+        ("a", Some(50), false, Ok(1)),
+        ("b", Some(40), true, Ok(1)),
+    ] {
+        let token = create_variant(end, is_proxied);
+        let approval = create_approval(&token, &[id]);
+        assert_eq!(apply_command(&mut fixture, approval), expected);
+    }
+    let registry = fixture.restore_registry();
+    let grant = registry
+        .get_robot(&parse_id("b"))
+        .unwrap()
+        .create_grant(&parse_id("b"));
+    assert_eq!(
+        grant.unwrap().terms,
+        create_variant(Some(40), true).admission.terms
+    );
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod configuration;
 mod decoding;
 mod facts;
 mod fixture;
+mod grant_terms;
 mod growth;
 mod join_tokens;
 mod ordering;

@@ -27,6 +27,7 @@ fn create_arrival(
         transfer,
         site_id: SiteId::from_name("north"),
         zones: [qlease_core::ZoneId(0)].into_iter().collect(),
+        terms: Default::default(),
         labels: Labels::default(),
         revocations: revocations.into(),
     }))

@@ -24,14 +24,20 @@ impl SignedEntry {
     ) -> Self {
         let get_site_id =
             |site: u32| SiteId::from_name(&world.get_scenario().sites[site as usize].name);
-        let convert_zones = |zones: &[u16]| zones.iter().copied().map(ZoneId).collect();
+        let convert_zones = |zones: &[u16]| {
+            zones
+                .iter()
+                .copied()
+                .map(ZoneId)
+                .collect::<qlease_core::ZoneSet>()
+        };
         let site = world.find_site(robot) as u32;
         let site_id = get_site_id(site);
         let robot_action = match &action {
             Action::Admit { zones } => RobotAction::Admit {
                 expected_version,
                 site_id,
-                zones: convert_zones(zones),
+                admission: convert_zones(zones).into(),
             },
             Action::RemoveZones { zones } => RobotAction::RemoveZones {
                 site_id,

@@ -296,6 +296,7 @@ impl World {
                     index: GrantIndex(index),
                     key_hash: self.derive_robot_key(robot).get_key_hash(),
                     zones: self.get_working_zones(robot),
+                    terms: Default::default(),
                     version: 1,
                 });
             GrantTable::from_grants(SiteVersion(0), grants).unwrap_or_default()

@@ -67,7 +67,7 @@ fn generate_change(rng: &mut ChaCha8Rng, registry: &Registry) -> RobotChange {
             expected_version,
             key_hash,
             site_id,
-            zones,
+            admission: zones.into(),
             labels,
         },
         4..=9 => RobotAction::Revoke,
@@ -98,7 +98,7 @@ fn generate_change(rng: &mut ChaCha8Rng, registry: &Registry) -> RobotChange {
         18 => RobotAction::Admit {
             expected_version,
             site_id,
-            zones,
+            admission: zones.into(),
         },
         _ => RobotAction::Reinstate { expected_version },
     };
@@ -118,7 +118,7 @@ fn generate_site_command(rng: &mut ChaCha8Rng) -> Command {
             id: Digest(rng.random()),
             salt: [0; 16],
             site_id,
-            zones: create_zones(&[0]),
+            admission: create_zones(&[0]).into(),
             labels: Labels::default(),
             expiry: WallTime::MAX,
             robot_count_max: 1,

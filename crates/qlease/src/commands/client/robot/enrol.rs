@@ -43,7 +43,7 @@ pub async fn enrol_robot(arguments: EnrolArguments, session: &FleetSession) -> a
         expected_version: record.version,
         key_hash: arguments.key_hash,
         site_id,
-        zones: sites.find_zones(site_id, &arguments.zones)?,
+        admission: sites.find_zones(site_id, &arguments.zones)?.into(),
         labels: merge_labels(&arguments.labels)?,
     };
     let change = RobotChange {
