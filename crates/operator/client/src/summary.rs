@@ -190,6 +190,7 @@ impl SiteDirectory {
                 self.get_site_name(key.site_id),
                 format!("token {:.16}", key.id),
             ),
+            Command::StoreItinerary(upload) => describe_upload(upload),
             Command::GuardRemoval(guard) => describe_guard(guard),
             Command::RetireSite(site_id) => {
                 ("retire_site", self.get_site_name(*site_id), String::new())
@@ -404,6 +405,11 @@ impl SiteDirectory {
                     details,
                 )
             }
+            ConfigurationChange::SetPeerCells(cells) => (
+                "register_cells",
+                "cluster".into(),
+                Vec::from_iter(cells.iter().map(describe_peer_cell)).join("; "),
+            ),
             ConfigurationChange::ActivateRules(version) => (
                 "activate_rules",
                 "cluster".into(),
@@ -419,6 +425,24 @@ impl SiteDirectory {
             ),
         }
     }
+}
+
+fn describe_upload(upload: &qlease_registry::ItineraryUpload) -> (&'static str, String, String) {
+    let ids = Vec::from_iter(upload.robots.iter().map(|(id, _)| id.as_str()));
+    let target = format!("hop count {}", upload.itinerary.hops.len());
+    (
+        "store_itinerary",
+        target,
+        format!("robots {}", ids.join(", ")),
+    )
+}
+
+fn describe_peer_cell(cell: &qlease_registry::PeerCell) -> String {
+    let sites = Vec::from_iter(cell.sites.keys().map(String::as_str)).join(", ");
+    format!(
+        "cluster {} with bundle hash {} of epoch {} and sites [{sites}]",
+        cell.cluster_id, cell.bundle_hash, cell.epoch
+    )
 }
 
 fn describe_restore(restore: &qlease_registry::Restore) -> String {

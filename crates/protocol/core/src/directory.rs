@@ -25,8 +25,20 @@ pub const SITE_ADDRESS_COUNT_MAX: usize = 8;
 pub struct GatewayDirectory {
     /// The audit log sequence of the latest change, or 0.
     pub version: u64,
-    /// The `HOST:PORT` addresses by site name.
+    /// The `HOST:PORT` addresses by site name, or by [`Self::format_peer_key`] for a site of another cell.
     pub sites: BTreeMap<String, Vec<String>>,
+}
+
+impl GatewayDirectory {
+    /// Returns the key of another cell's `site`. No site name starts like it.
+    pub fn format_peer_key(site: &str) -> String {
+        ["@", site].concat()
+    }
+
+    /// Returns the site name if `key` is a result of [`Self::format_peer_key`].
+    pub fn parse_peer_key(key: &str) -> Option<&str> {
+        key.strip_prefix('@')
+    }
 }
 
 /// What a replica signs, with its identity key, about a directory that it has committed.

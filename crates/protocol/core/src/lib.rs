@@ -37,6 +37,7 @@ pub mod grant_table;
 pub mod grant_terms;
 pub mod header;
 pub mod id;
+pub mod itinerary;
 pub mod join;
 pub mod lease;
 pub mod merkle;

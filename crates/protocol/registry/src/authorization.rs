@@ -145,6 +145,7 @@ impl Registry {
             Command::ChangeRobots(changes) => changes
                 .iter()
                 .all(|change| author.role.permits_action(&change.action)),
+            Command::StoreItinerary(_) => author.role.can_add_trust(),
             Command::GuardRemoval(_) => author.role.permits_action(&RobotAction::Revoke),
             Command::AddZones { site_id, .. }
             | Command::SetGateways { site_id, .. }

@@ -367,6 +367,9 @@ impl<'a> BlockExecutor<'a> {
                 // A restore checks this first, and a replay of any other such entry has another outcome.
                 (registry.apply_restore(restore)).map_err(|_| EntryError::InvalidReplicaKeys)
             }),
+            Command::StoreItinerary(upload) => {
+                self.change_records(|registry| registry.store_itinerary(upload, context.role))
+            }
             Command::RetireSite(site_id) => {
                 self.change_records(|registry| registry.retire_site(*site_id))
             }
@@ -559,6 +562,9 @@ impl<'a> BlockExecutor<'a> {
         }
         if has_retired_key {
             return Err(EntryError::InvalidReplicaKeys);
+        }
+        if let ConfigurationChange::SetPeerCells(cells) = change {
+            self.change_records(|registry| registry.set_peer_cells(cells))?;
         }
         if let ConfigurationChange::ChangeSiteSettings(site_id, change) = change {
             let site = self.registry.get_site_mut(*site_id)?;

@@ -87,6 +87,8 @@ pub enum Command {
     GuardRemoval(crate::RemovalGuard),
     /// Continues the log in a new cluster. No operator can submit it.
     Restore(Box<crate::Restore>),
+    /// Stores the evidence with which incoming robots follow their move.
+    StoreItinerary(Box<crate::ItineraryUpload>),
 }
 
 impl Command {
@@ -401,6 +403,8 @@ pub enum ConfigurationChange {
     ChangeSiteSettings(SiteId, crate::SiteSettingsChange),
     /// Rotates the attestation keys, and starts or ends the delegation to FN-DSA keys.
     ChangeSuite(qlease_core::SignatureSuite),
+    /// Replaces the list of the cells to which robots may move.
+    SetPeerCells(Vec<crate::PeerCell>),
 }
 
 impl ConfigurationChange {

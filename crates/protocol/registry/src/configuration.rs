@@ -78,6 +78,7 @@ impl Configuration {
             ConfigurationChange::ChangeSuite(suite) => self.start_next_epoch(*suite, None)?,
             // The registry holds the version, because clients of every release decode this type.
             ConfigurationChange::ActivateRules(_) => {}
+            ConfigurationChange::SetPeerCells(_) => {}
             // The site holds its settings.
             ConfigurationChange::ChangeSiteSettings(..) => {}
         }

@@ -167,6 +167,8 @@ impl Registry {
             limit_usage: BTreeMap::new(),
             join_tokens: BTreeMap::new(),
             gateway_directory: Default::default(),
+            peer_cells: Vec::new(),
+            itineraries: Default::default(),
             retired_replica_keys: Default::default(),
             robot_facts: Default::default(),
             removal_guards: Default::default(),

@@ -21,6 +21,7 @@ mod gateway_directory;
 mod gateway_keys;
 mod genesis;
 mod growth;
+mod itineraries;
 mod join_tokens;
 mod key_registration;
 mod labels;
@@ -28,6 +29,7 @@ pub mod limits;
 mod loader;
 mod operator;
 mod outcome;
+mod peer_cells;
 mod person;
 mod protocol;
 mod query;
@@ -63,6 +65,7 @@ pub use decision::{Approval, Decision, DecisionDigest, SignedDecision, VerifiedS
 pub use gateway_keys::{GatewayKey, GatewayKeyChange, GatewayKeyRecord, GatewayKeys};
 pub use genesis::{Genesis, GenesisError};
 pub use growth::{LimitScope, LimitUsage};
+pub use itineraries::ItineraryUpload;
 pub use join_tokens::{JoinToken, JoinTokenKey, JoinTokenRecord};
 pub use key_registration::{KeyRegistration, RegistrationError};
 pub use labels::{LabelError, Labels};
@@ -72,6 +75,7 @@ pub use limits::{
 pub use loader::RegistryLoader;
 pub use operator::{Operator, Role};
 pub use outcome::{DecisionRecord, EntryError, Outcome};
+pub use peer_cells::PeerCell;
 pub use person::{InvalidPersonError, Person, encode_reason, split_reason};
 pub use protocol::{
     ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReplicaStatus, Request,

@@ -43,6 +43,9 @@ pub const EARLIER_REVOCATION_COUNT_MAX: usize = 8;
 pub const RECORDED_REVOCATION_COUNT_MAX: usize = 64;
 /// Most guards of one operator whose decisions have not been applied: 20 MB at worst.
 pub const OPERATOR_GUARD_COUNT_MAX: usize = 1024;
+/// Most bytes of itineraries and their documents: about 3,800 separate moves into one cell, each of up
+/// to 256 robots. Beyond it the oldest are deleted.
+pub const ITINERARY_STORE_SIZE_MAX: usize = 64 << 20;
 
 /// Largest client request, in bytes: one decision and its envelope.
 pub const REQUEST_SIZE_MAX: usize = DECISION_SIZE_MAX + 1024;

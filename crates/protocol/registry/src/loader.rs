@@ -38,6 +38,8 @@ pub struct RegistryLoader {
     limit_usage: BTreeMap<LimitScope, u64>,
     join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
     gateway_directory: GatewayDirectory,
+    peer_cells: Vec<crate::PeerCell>,
+    itineraries: crate::itineraries::ItineraryStore,
     retired_replica_keys: BTreeSet<Digest>,
 }
 
@@ -114,6 +116,14 @@ impl RegistryLoader {
                 self.join_tokens
                     .insert((record.token.site_id, index), record);
             }
+            StateRecord::PeerCells(cells) => self.peer_cells = cells,
+            StateRecord::Itinerary(hash, Some(record)) => {
+                self.itineraries.insert_record(hash, record)
+            }
+            StateRecord::MoveDocument(hash, Some(bytes)) => {
+                self.itineraries.insert_document(hash, &bytes)
+            }
+            StateRecord::Itinerary(_, None) | StateRecord::MoveDocument(_, None) => {}
             StateRecord::GatewayDirectory(directory) => self.gateway_directory = directory,
             StateRecord::LimitUsage(usage) => {
                 self.limit_usage.insert(usage.scope, usage.count);
@@ -185,6 +195,8 @@ impl RegistryLoader {
             limit_usage: self.limit_usage,
             join_tokens: self.join_tokens,
             gateway_directory: self.gateway_directory,
+            peer_cells: self.peer_cells,
+            itineraries: self.itineraries,
             retired_replica_keys: self.retired_replica_keys,
             gateway_keys: self.gateway_keys.into(),
         })

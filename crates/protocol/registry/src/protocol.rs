@@ -3,9 +3,13 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use qlease_core::codec::read_bounded_vec;
 use qlease_core::directory::GatewayDirectory;
+use qlease_core::itinerary::{DEPARTURE_COUNT_MAX, Departures};
 use qlease_core::zone_names::ZoneTable;
-use qlease_core::{Digest, Epoch, EpochChange, Height, ReplicaId, Signature, SiteId, WallTime};
+use qlease_core::{
+    Digest, Epoch, EpochChange, Height, ReplicaId, RobotId, Signature, SiteId, WallTime,
+};
 use serde::Serialize;
 
 use crate::{
@@ -79,6 +83,14 @@ pub enum Request {
     },
     /// The response is `EpochChanges`, with at most the one that closes this epoch. A gateway asks.
     GetEpochChange(Epoch),
+    /// The response is `DepartureSignature`, or `Unavailable` unless the state has these departures.
+    SignDepartures(Departures),
+    /// The response is `ItineraryHashes`. A gateway asks with its own key, for robots of its site.
+    GetItineraryHashes(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, DEPARTURE_COUNT_MAX>")] Vec<RobotId>,
+    ),
+    /// The response is `MoveDocument`. A gateway asks with its own key.
+    GetMoveDocument(Digest),
 }
 
 /// A message from a replica.
@@ -141,6 +153,15 @@ pub enum Response {
     SiteMap(Option<qlease_core::site_map::SiteMap>),
     /// A page of the state. The last one has the replica's signature of a [`StateStatement`](crate::StateStatement).
     StatePage(crate::StatePage, Option<Signature>),
+    /// The replica's signature of a [`DepartureStatement`](qlease_core::itinerary::DepartureStatement).
+    DepartureSignature(Signature),
+    /// The hash of each robot's itinerary, if it has one and is in the caller's site.
+    ItineraryHashes(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, DEPARTURE_COUNT_MAX>")]
+        Vec<Option<Digest>>,
+    ),
+    /// An itinerary or one of its documents.
+    MoveDocument(Option<Vec<u8>>),
 }
 
 /// One replica's unverified measurement of its file system.

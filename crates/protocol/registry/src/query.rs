@@ -90,6 +90,14 @@ pub enum Query {
     RobotKeyUses(
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")] Vec<Digest>,
     ),
+    /// The cells to which robots may move. Needs rules version 5.
+    PeerCells,
+    /// The hash of the itinerary of each of at most [`PAGE_ROBOT_COUNT_MAX`] IDs. Needs rules version 5.
+    ItineraryHashes(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")] Vec<RobotId>,
+    ),
+    /// An itinerary or one of its documents, by hash. Needs rules version 5.
+    MoveDocument(Digest),
 }
 
 /// A result with the state at which a replica computed it.
@@ -151,6 +159,12 @@ pub enum QueryResult {
     /// Replaces `LogEntries` if the log starts after `first_sequence`. It has the sequence before the first entry.
     LogStart(u64),
     RobotKeyUses(Vec<bool>),
+    PeerCells(Vec<crate::PeerCell>),
+    ItineraryHashes(
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PAGE_ROBOT_COUNT_MAX>")]
+        Vec<Option<Digest>>,
+    ),
+    MoveDocument(Option<Vec<u8>>),
 }
 
 /// The end of the audit log.

@@ -162,6 +162,12 @@ pub(crate) enum StateRecord {
     LogStart(crate::LogStart),
     /// A page of that state, by index.
     BasePage(u32, crate::StatePage),
+    /// The cells to which robots may move. Needs rules version 5.
+    PeerCells(Vec<crate::PeerCell>),
+    /// An itinerary by its hash, or `None` once it is deleted. Needs rules version 5.
+    Itinerary(Digest, Option<crate::itineraries::ItineraryRecord>),
+    /// A document of an itinerary by its hash, or `None` once it is deleted. Needs rules version 5.
+    MoveDocument(Digest, Option<Vec<u8>>),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -196,6 +202,9 @@ impl StateRecord {
                 let site_prefix = join(b"j/", &record.token.site_id.0.to_be_bytes());
                 join(&site_prefix, &index.to_be_bytes())
             }
+            Self::PeerCells(_) => b"peer-cells".to_vec(),
+            Self::Itinerary(hash, _) => join(b"i/", &hash.0),
+            Self::MoveDocument(hash, _) => join(b"d/", &hash.0),
             Self::GatewayDirectory(_) => b"gateway-directory".to_vec(),
             Self::GatewayKeysRequired | Self::GatewayKeysOptional => {
                 b"gateway-keys-required".to_vec()

@@ -42,6 +42,8 @@ pub struct Registry {
     /// The indexes of a site are consecutive from 0.
     pub(crate) join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
     pub(crate) gateway_directory: GatewayDirectory,
+    pub(crate) peer_cells: Vec<crate::PeerCell>,
+    pub(crate) itineraries: crate::itineraries::ItineraryStore,
     /// The fingerprints of the replicas' keys that an epoch change under rules version 4 removed.
     pub(crate) retired_replica_keys: BTreeSet<Digest>,
 }

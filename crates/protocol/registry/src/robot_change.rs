@@ -62,6 +62,7 @@ impl Registry {
             return Err(EntryError::TrustAdded);
         }
         facts.check_transfer(&record, &change.action)?;
+        self.check_itinerary(change)?;
         let grant_index = self.prepare_action(&record, &facts, &change.action, context.role)?;
         facts.add_change(&record, &change.action, self.log_head.sequence + 1);
         let has_revocations = || self.get_revocations(&change.robot_id) != Revocations::default();

@@ -112,6 +112,7 @@ impl Command {
             }
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
             Self::GuardRemoval(_) => RulesVersion::V5,
+            Self::StoreItinerary(_) => RulesVersion::V5,
             Self::Restore(_) => RulesVersion::V5,
         }
     }
@@ -177,6 +178,7 @@ impl ConfigurationChange {
             | Self::SetApprovalThreshold(_)
             | Self::ReplaceReplica { .. }
             | Self::RotateAttestationKeys => RulesVersion::V1,
+            Self::SetPeerCells(_) => RulesVersion::V5,
             Self::ChangeSiteSettings(..) => RulesVersion::V5,
             Self::ActivateRules(version) => RulesVersion::V2.max(*version),
         }

@@ -95,6 +95,7 @@ impl SignedDecision {
                     DECISION_ENTRY_COUNT_MAX - 1,
                 )
             }
+            Command::StoreItinerary(upload) => upload.validate(),
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
             Command::Configure { change, .. } => change.validate(),
@@ -137,6 +138,7 @@ impl ConfigurationChange {
             Self::ReplaceReplica { keys, .. } => {
                 check_identity_suite(keys.identity_key.get_suite())
             }
+            Self::SetPeerCells(cells) => crate::peer_cells::validate_peer_cells(cells),
             Self::ChangeSiteSettings(_, change) => change.validate(),
             Self::RemoveOperator(_)
             | Self::RotateAttestationKeys

@@ -242,6 +242,9 @@ fn describe_response(response: &Response) -> String {
         | Response::SiteMap(_)
         | Response::StatePage(..)
         | Response::SignedDirectory(_)
+        | Response::DepartureSignature(_)
+        | Response::ItineraryHashes(_)
+        | Response::MoveDocument(_)
         | Response::Subscriptions(_) => "answered".into(),
         Response::Unavailable(cause) => format!("unavailable ({cause})"),
     };

@@ -237,6 +237,16 @@ impl ClusterState {
                 ..ReplicaStatus::default()
             }),
             (_, Request::GetStatePage { .. }) => self.create_state_page(index),
+            (_, Request::SignDepartures(departures)) => {
+                // A Byzantine replica signs with another's key.
+                let signer = (index + usize::from(behaviour == Behaviour::Byzantine)) % 7;
+                match self.registry.create_departure_statement(&departures) {
+                    Ok(statement) => Response::DepartureSignature(
+                        self.keys.identity_keys[signer].sign(&statement),
+                    ),
+                    Err(cause) => Response::Unavailable(cause),
+                }
+            }
             (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (
@@ -246,6 +256,8 @@ impl ClusterState {
                 | Request::GetZoneTable { .. }
                 | Request::GetSiteMap { .. }
                 | Request::GetEpochChange(_)
+                | Request::GetItineraryHashes(_)
+                | Request::GetMoveDocument(_)
                 | Request::SignDirectory { .. },
             ) => {
                 unreachable!("only gateways send this request")

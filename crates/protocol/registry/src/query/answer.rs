@@ -44,12 +44,7 @@ impl Registry {
                 );
                 return Ok(Response::Rejected(Rejection::Invalid(cause)));
             }
-            Query::Robots(robot_ids) => {
-                let records = robot_ids
-                    .iter()
-                    .map(|robot_id| self.get_robot(robot_id).cloned());
-                Some(QueryResult::Robots(records.collect()))
-            }
+            Query::Robots(robot_ids) => Some(self.list_records(robot_ids)),
             Query::RobotPage {
                 filter,
                 cursor,
@@ -67,12 +62,7 @@ impl Registry {
                 is_required: self.gateway_keys.is_required,
                 records: self.gateway_keys.records.values().cloned().collect(),
             }),
-            Query::JoinTokens(site_id) => {
-                let records = self.iter_join_tokens(*site_id);
-                Some(QueryResult::JoinTokens(
-                    records.map(|(_, record)| record.clone()).collect(),
-                ))
-            }
+            Query::JoinTokens(site_id) => Some(self.list_join_tokens(*site_id)),
             Query::GatewayDirectory => Some(QueryResult::GatewayDirectory(
                 self.gateway_directory.clone(),
             )),
@@ -88,6 +78,9 @@ impl Registry {
                     .map(|site| site.get_settings().clone());
                 Some(QueryResult::SiteSettings(settings.unwrap_or_default()))
             }
+            Query::PeerCells => Some(QueryResult::PeerCells(self.peer_cells.clone())),
+            Query::ItineraryHashes(robot_ids) => Some(self.list_itinerary_hashes(robot_ids)),
+            Query::MoveDocument(hash) => Some(self.read_move_document(hash)),
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1
@@ -123,6 +116,25 @@ impl Registry {
             }),
             None => Response::Unavailable("replica lacks this part of the audit log".into()),
         })
+    }
+
+    fn list_records(&self, robot_ids: &[RobotId]) -> QueryResult {
+        let records = robot_ids.iter().map(|id| self.get_robot(id).cloned());
+        QueryResult::Robots(records.collect())
+    }
+
+    fn list_join_tokens(&self, site_id: SiteId) -> QueryResult {
+        let records = self.iter_join_tokens(site_id);
+        QueryResult::JoinTokens(records.map(|(_, record)| record.clone()).collect())
+    }
+
+    fn list_itinerary_hashes(&self, robot_ids: &[RobotId]) -> QueryResult {
+        let hashes = robot_ids.iter().map(|id| self.find_itinerary_hash(id));
+        QueryResult::ItineraryHashes(hashes.collect())
+    }
+
+    fn read_move_document(&self, hash: &Digest) -> QueryResult {
+        QueryResult::MoveDocument(self.find_move_document(hash))
     }
 
     fn list_revocations(&self, robot_ids: &[RobotId]) -> QueryResult {

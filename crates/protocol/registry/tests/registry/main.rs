@@ -8,6 +8,7 @@ mod facts;
 mod fixture;
 mod grant_terms;
 mod growth;
+mod itineraries;
 mod join_tokens;
 mod ordering;
 mod properties;

@@ -6,7 +6,7 @@ use qlease_registry::*;
 
 use crate::fixture::*;
 
-fn create_transfer(id: u8, source_version: u64, key_hash: Digest) -> Transfer {
+pub(crate) fn create_transfer(id: u8, source_version: u64, key_hash: Digest) -> Transfer {
     let (id, peer) = (Digest([id; 32]), ClusterId(Default::default()));
     Transfer {
         id,
@@ -17,7 +17,7 @@ fn create_transfer(id: u8, source_version: u64, key_hash: Digest) -> Transfer {
     }
 }
 
-fn create_arrival(
+pub(crate) fn create_arrival(
     expected_version: u64,
     transfer: Transfer,
     revocations: &[Digest],

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::directory::DirectoryStatement;
+use qlease_core::itinerary::Departures;
 use qlease_registry::{
     Command, DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
     VerifiedSignatures, check_retired_replica_keys, find_decision_record,
@@ -13,7 +14,10 @@ use qlease_registry::{
 use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
-use super::gateways::{Gateways, find_accessible_site, has_gateway_access, sign_zone_table};
+use super::gateways::{
+    Gateways, find_accessible_site, has_gateway_access, list_itineraries, read_move_document,
+    sign_zone_table,
+};
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
@@ -93,6 +97,8 @@ impl Clients {
                     site.map(|site| site.get_settings().map.clone()),
                 ))
             }
+            Request::GetItineraryHashes(ids) => Some(list_itineraries(scope.phase, &caller, &ids)),
+            Request::GetMoveDocument(hash) => Some(read_move_document(scope.phase, &caller, &hash)),
             Request::GetSiteGatewayKeys => Some(match scope.phase.get_registry() {
                 Some(registry) => {
                     Response::SiteGatewayKeys(registry.gateway_keys().list_site_keys(&caller))
@@ -133,6 +139,7 @@ impl Clients {
                 Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
             }
             Request::SignDirectory { known_version } => Some(scope.sign_directory(known_version)),
+            Request::SignDepartures(departures) => Some(scope.sign_departures(&departures)),
             Request::GetSubscriptions => {
                 Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
             }
@@ -272,6 +279,18 @@ impl RequestScope<'_> {
         };
         report_decision(self.context, requester, Arc::new(record));
         Ok(true)
+    }
+
+    fn sign_departures(&self, departures: &Departures) -> Response {
+        let Some(registry) = self.phase.get_registry() else {
+            return create_stateless_response();
+        };
+        match registry.create_departure_statement(departures) {
+            Ok(statement) => {
+                Response::DepartureSignature(self.context.options.identity_key.sign(&statement))
+            }
+            Err(cause) => Response::Unavailable(cause),
+        }
     }
 
     fn sign_directory(&self, known_version: u64) -> Response {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
-use qlease_core::{Digest, SiteId};
+use qlease_core::{Digest, RobotId, SiteId};
+use qlease_registry::Response;
 
 use super::phase::Phase;
 use crate::ReplicaOptions;
@@ -49,6 +50,22 @@ pub(super) fn find_accessible_site<'a>(
     let registry = &phase.get_log()?.state.registry;
     registry.gateway_keys().check_access(caller, site).ok()?;
     registry.get_site(site)
+}
+
+/// Answers with the itinerary hashes of those `robot_ids` whose site's feed `caller` may read.
+pub(super) fn list_itineraries(phase: &Phase, caller: &Digest, robot_ids: &[RobotId]) -> Response {
+    let find_hash = |robot_id| {
+        let registry = phase.get_registry()?;
+        find_accessible_site(phase, caller, registry.get_robot(robot_id)?.get_site_id()?)?;
+        registry.find_itinerary_hash(robot_id)
+    };
+    Response::ItineraryHashes(robot_ids.iter().map(find_hash).collect())
+}
+
+/// Answers with the document that has `hash`, if `caller` may read some feed.
+pub(super) fn read_move_document(phase: &Phase, caller: &Digest, hash: &Digest) -> Response {
+    let registry = (phase.get_registry()).filter(|_| has_gateway_access(phase, caller));
+    Response::MoveDocument(registry.and_then(|registry| registry.find_move_document(hash)))
 }
 
 /// Returns the table of `site` with this replica's signature, if `caller` may read the site's feed
