@@ -39,7 +39,7 @@ pub(crate) enum LedgerEvent {
     SiteChanged(CommittedVersion),
     /// The log is durable up to `height`. R2: every site version up to it has preceded this event.
     Committed { height: Height },
-    /// R8: the times from which the attester must leave out a site, or all sites.
+    /// R8: the times from which the attester must leave out a site.
     Deadlines(Deadlines),
     /// The encoded feed message of the change that ends `closed_epoch` (R11).
     EpochChanged { closed_epoch: Epoch, frame: Bytes },
@@ -66,8 +66,8 @@ pub(crate) struct CommittedVersion {
 
 #[derive(Debug, Default)]
 pub(crate) struct Deadlines {
-    /// A ledger that is blocked, for example in `fsync`, may hold revocations that it has not read.
-    pub(crate) all_sites: MonotonicTime,
+    /// `by_site` covers every decision that the ledger had read before this time.
+    pub(crate) computed_at: MonotonicTime,
     pub(crate) by_site: BTreeMap<SiteId, MonotonicTime>,
 }
 

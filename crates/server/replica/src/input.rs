@@ -1,5 +1,7 @@
 //! Decodes frames and assigns them to the ledger or the attester.
 
+use std::sync::Weak;
+
 use qlease_core::codec::{self, DecodeError};
 use qlease_core::feed::delta::DeltaRequest;
 use qlease_core::feed::outline::KeyTag;
@@ -9,6 +11,7 @@ use qlease_registry::{ClientRequest, REQUEST_SIZE_MAX, Request, VerifiedSignatur
 
 use crate::link::{ClientId, LinkId};
 use crate::message::{PEER_MESSAGE_SIZE_MAX, PeerMessage};
+use crate::unread_removal::UnreadRemoval;
 
 #[derive(Debug)]
 pub(crate) enum LedgerInput {
@@ -53,6 +56,7 @@ impl LedgerInput {
 #[derive(Debug)]
 pub(crate) enum AttesterInput {
     PeerHeight(ReplicaId, Height),
+    UnreadRemoval(Weak<UnreadRemoval>),
     ClockProbe {
         peer: ReplicaId,
         sent_at: MonotonicTime,

@@ -25,6 +25,7 @@ mod replica;
 mod runtime;
 mod site_table;
 pub mod storage;
+mod unread_removal;
 
 pub use attester::AttestationSchedule;
 pub use datagram_feeds::DatagramFeeds;

@@ -39,6 +39,7 @@ define_metrics! {
     ready: Gauge = "1 if /readyz succeeds, so that another replica may fail",
     recovering: Gauge = "1 while the replica lacks blocks or audit log entries that its peers have",
     attesting: Gauge = "1 if the replica attests",
+    storage_blocked: Gauge = "1 while a storage call has blocked the ledger for 3 s",
     clock_trusted: Gauge = "1 if the peers have confirmed the wall clock",
     audit_log_complete: Gauge = "0 while the replica fetches or verifies the audit log after a snapshot or damage",
     overdue_sites: Gauge = "Sites that are not attested because a revocation is overdue",
@@ -80,8 +81,9 @@ impl Metrics {
             ),
             (
                 self.attesting.get() == 1,
-                "not attesting: storage is blocked or the attestation key is missing",
+                "not attesting: the attestation key is missing",
             ),
+            (self.storage_blocked.get() == 0, "storage is blocked"),
             (
                 self.connected_peers.get() >= self.required_peers.get(),
                 "too few peers are connected for a quorum",

@@ -10,7 +10,7 @@ use qlease_core::feed::delta::{
 };
 use qlease_core::feed::{FeedMessage, SiteUpdate};
 use qlease_core::{
-    Grant, GrantIndex, GrantTree, MonotonicTime, RemovalSet, SiteHeader, SiteVersion,
+    Grant, GrantIndex, GrantTree, MonotonicTime, RemovalSet, RobotId, SiteHeader, SiteVersion,
 };
 
 /// A delta has every missed header of this period, in which robots got the leases and proofs that they
@@ -71,6 +71,11 @@ impl SiteTable {
             self.headers.pop_front();
         }
         self.headers.push_back((now, header));
+    }
+
+    /// Iterates over the robots that have a grant.
+    pub(crate) fn iter_robots(&self) -> impl Iterator<Item = &RobotId> {
+        self.grants.iter().flatten().map(|grant| &grant.robot)
     }
 
     /// Returns the number of indexes that an answer can have to examine.

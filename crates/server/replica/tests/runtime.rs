@@ -17,15 +17,15 @@ use qlease_core::feed::datagram::{DatagramBody, FeedDatagram};
 use qlease_core::feed::{FEED_MESSAGE_SIZE_MAX, FeedMessage, FeedRequest};
 use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
-    ClusterId, Epoch, SignatureSuite, SigningKey, SiteId, Timing, TrustBundle, codec,
+    ClusterId, Digest, Epoch, SignatureSuite, SigningKey, SiteId, Timing, TrustBundle, codec,
 };
-use qlease_fixtures::{create_genesis, wait_until};
+use qlease_fixtures::{create_genesis, create_robot_command, create_robot_id, create_site_enrolment, wait_until};
 use qlease_net::{
     Endpoint, FrameReader, FrameWriter, Identity, NetError, Protocol, ServerKey, connect,
 };
 use qlease_registry::{
     ClientRequest, Command, ConfigurationChange, GatewayKey, Genesis, Operator, Query, Request,
-    Role, SiteDefinition,
+    RobotAction, Role, SiteDefinition,
 };
 use qlease_replica::storage::{StorageFile, open_storage_file};
 use qlease_replica::{
@@ -145,26 +145,32 @@ impl Node {
     }
 
     async fn open_feed(&self) -> (FrameReader, FrameWriter) {
-        let identity = Identity::new(&create_gateway_key()).unwrap();
+        self.open_site_feed("north").await
+    }
+
+    async fn open_site_feed(&self, site_name: &str) -> (FrameReader, FrameWriter) {
+        let identity = Identity::new(&create_gateway_key(site_name)).unwrap();
         let (reader, mut writer) = self.open_connection(Protocol::Feed, Some(identity)).await;
         let request = FeedRequest::Subscribe {
-            site: SiteId::from_name("north"),
+            site: SiteId::from_name(site_name),
         };
         writer.write_frame(&codec::encode(&request)).await.unwrap();
         (reader, writer)
     }
 }
 
-fn create_gateway_key() -> SigningKey {
-    SigningKey::from_seed(SignatureSuite::MlDsa44, [77; 32])
+fn create_gateway_key(site_name: &str) -> SigningKey {
+    SigningKey::from_seed(SignatureSuite::MlDsa44, [site_name.as_bytes()[0]; 32])
+}
+
+async fn read_message(reader: &mut FrameReader) -> FeedMessage {
+    codec::decode(&reader.read_frame().await.unwrap(), FEED_MESSAGE_SIZE_MAX).unwrap()
 }
 
 async fn wait_for_attestation(reader: &mut FrameReader) {
     loop {
-        let message =
-            codec::decode(&reader.read_frame().await.unwrap(), FEED_MESSAGE_SIZE_MAX).unwrap();
         if matches!(
-            message,
+            read_message(reader).await,
             FeedMessage::Attestation { .. } | FeedMessage::Extension(_)
         ) {
             return;
@@ -186,11 +192,9 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
         replicas,
     };
     let genesis = Genesis {
-        gateway_keys: vec![GatewayKey::new(
-            "north",
-            "gateway",
-            create_gateway_key().get_public_key(),
-        )],
+        gateway_keys: Vec::from(["north", "south"].map(|site_name| {
+            GatewayKey::new(site_name, site_name, create_gateway_key(site_name).get_public_key())
+        })),
         ..create_genesis(&bundle, operator_key, [])
     };
     let trust_bundle_file = directory.join("bundle.toml");
@@ -321,41 +325,70 @@ async fn full_disk_stops_the_replica_and_the_others_continue() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn r8_replica_blocked_in_fsync_stops_attesting_and_resumes() {
-    assert!(is_silent_during_blocked_fsync().await);
+/// Returns whether `reader` has no attestation for 2 s, within `duration`.
+async fn detect_silence(reader: &mut FrameReader, duration: Duration) -> bool {
+    let silence = async {
+        while (timeout(Duration::from_secs(2), wait_for_attestation(reader)).await).is_ok() {}
+    };
+    timeout(duration, silence).await.is_ok()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug blocked-disk-stops-attestations")]
-async fn slow_disk_delays_no_attestation() {
-    assert!(
-        !is_silent_during_blocked_fsync().await,
-        "known bug blocked-disk-stops-attestations"
-    );
-}
-
-/// Returns whether a replica with a blocked disk sends no attestation for 2 s. It must attest afterwards.
-async fn is_silent_during_blocked_fsync() -> bool {
+async fn r8_replica_blocked_in_fsync_stops_only_the_site_of_a_revocation_and_resumes() {
     let directory = tempfile::tempdir().unwrap();
     let (nodes, client) = start_cluster(directory.path()).await;
-    let (mut reader, _writer) = nodes[1].open_feed().await;
+    create_site(&client, "south").await;
+    let enrolment = create_site_enrolment("south", [1]);
+    client.submit_command(enrolment, "test").await.unwrap();
+    let (mut north, _north_writer) = nodes[1].open_site_feed("north").await;
+    let (mut south, _south_writer) = nodes[1].open_site_feed("south").await;
+    nodes[1].disk.is_blocked.store(true, Ordering::Relaxed);
+    create_site(&client, "east").await;
+    // The queries fill the operator's quota at the blocked replica.
+    for _ in 0..3 {
+        client.list_sites().await.unwrap();
+    }
+    let revocation = create_robot_command(create_robot_id(1).as_str(), RobotAction::Revoke);
+    let (is_north_silent, is_south_silent, result) = tokio::join!(
+        detect_silence(&mut north, Duration::from_secs(10)),
+        detect_silence(&mut south, TIMEOUT / 2),
+        client.submit_command(revocation, "test"),
+    );
+    nodes[1].disk.is_blocked.store(false, Ordering::Relaxed);
+    result.unwrap();
+    assert_eq!((is_north_silent, is_south_silent), (false, true));
+    timeout(TIMEOUT, wait_for_attestation(&mut south))
+        .await
+        .unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_disk_delays_no_attestation_and_no_repair() {
+    let directory = tempfile::tempdir().unwrap();
+    let (nodes, client) = start_cluster(directory.path()).await;
+    let (mut reader, mut writer) = nodes[1].open_feed().await;
     timeout(TIMEOUT, wait_for_attestation(&mut reader))
         .await
         .unwrap();
     nodes[1].disk.is_blocked.store(true, Ordering::Relaxed);
-    let silence = async {
-        while timeout(Duration::from_secs(2), wait_for_attestation(&mut reader))
-            .await
-            .is_ok()
-        {}
-    };
-    let (result, ()) = tokio::join!(timeout(TIMEOUT / 2, silence), create_site(&client, "south"));
+    let (is_silent, ()) = tokio::join!(
+        detect_silence(&mut reader, TIMEOUT / 2),
+        create_site(&client, "south")
+    );
+    assert!(!is_silent);
+    // The repairs exceed the connection's quota, and the time request follows them.
+    let site = SiteId::from_name("north");
+    let nonce_root = Digest::ZERO;
+    let repairs = [FeedRequest::Subscribe { site }; 100].into_iter();
+    for request in repairs.chain([FeedRequest::GetTime { nonce_root }]) {
+        writer.write_frame(&codec::encode(&request)).await.unwrap();
+    }
+    let answer = timeout(TIMEOUT / 4, async {
+        while !matches!(read_message(&mut reader).await, FeedMessage::Time { .. }) {}
+    });
+    let answer = answer.await;
     nodes[1].disk.is_blocked.store(false, Ordering::Relaxed);
-    timeout(TIMEOUT, wait_for_attestation(&mut reader))
-        .await
-        .unwrap();
-    result.is_ok()
+    answer.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

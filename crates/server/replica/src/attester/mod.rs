@@ -9,6 +9,7 @@
 //! push the ledger's events after it takes that reading, so that no reading outlasts a suspension.
 
 mod clock_monitor;
+mod deadlines;
 mod deltas;
 mod epoch_feed;
 mod gateways;
@@ -30,6 +31,7 @@ use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
 use self::clock_monitor::ClockMonitor;
+use self::deadlines::SiteDeadlines;
 use self::deltas::DeltaQueue;
 use self::epoch_feed::EpochFeed;
 use self::gateways::Subscription;
@@ -39,7 +41,7 @@ pub use self::site::AttestationSchedule;
 use self::site::{SigningJob, SiteAttester};
 use crate::attested_time::AttestedTime;
 use crate::cluster_clock::ClusterClock;
-use crate::event::{CommittedVersion, Deadlines, LedgerEvent};
+use crate::event::{CommittedVersion, LedgerEvent};
 use crate::input::AttesterInput;
 use crate::link::{LinkId, Outbox, Transmit, encode_frame};
 use crate::message::PeerMessage;
@@ -78,7 +80,7 @@ pub(crate) struct Attester {
     /// The last [`LedgerEvent::Stored`]. No header that follows it has a lower height.
     stored_block: StoredBlock,
     overlaps: Overlaps,
-    deadlines: Deadlines,
+    deadlines: SiteDeadlines,
     sites: BTreeMap<SiteId, SiteAttester>,
     subscriptions: BTreeMap<LinkId, Subscription>,
     /// A filter can precede its subscription.
@@ -113,7 +115,7 @@ impl Attester {
             suspension_count: 0,
             stored_block: StoredBlock::default(),
             overlaps: Overlaps::new(options.trust_bundle.get_fault_count_max()),
-            deadlines: Deadlines::default(),
+            deadlines: SiteDeadlines::default(),
             sites: BTreeMap::new(),
             subscriptions: BTreeMap::new(),
             filters: BTreeMap::new(),
@@ -200,13 +202,7 @@ impl Attester {
                     .start_overlap(now.monotonic, self.stored_block);
             }
             LedgerEvent::Deadlines(deadlines) => {
-                let previous = std::mem::replace(&mut self.deadlines, deadlines);
-                if previous
-                    .by_site
-                    .into_values()
-                    .fold(previous.all_sites, Ord::min)
-                    <= now.monotonic
-                {
+                if self.deadlines.set_deadlines(now.monotonic, deadlines) {
                     self.next_tick_at = now.monotonic;
                 }
             }
@@ -288,6 +284,7 @@ impl Attester {
             AttesterInput::PeerHeight(peer, height) => {
                 self.overlaps.set_peer_height(now.monotonic, peer, height)
             }
+            AttesterInput::UnreadRemoval(removal) => self.deadlines.add_removal(removal),
             AttesterInput::Subscribe { link, site } => self.add_subscription(now, link, site),
             AttesterInput::GetTime { link, nonce_root } => {
                 self.queue_time_request(link, nonce_root)
@@ -360,30 +357,19 @@ impl Attester {
         self.signer.is_some() && self.suspension_count == 0 && self.clock.is_trusted()
     }
 
-    fn can_attest(&self, now: MonotonicTime) -> bool {
-        self.can_sign() && now < self.deadlines.all_sites
-    }
-
-    fn find_overdue_sites(&self, now: MonotonicTime) -> impl Iterator<Item = SiteId> {
-        self.deadlines
-            .by_site
-            .iter()
-            .filter(move |(_, deadline)| **deadline <= now)
-            .map(|(site, _)| *site)
-    }
-
     fn attest_all_sites(&mut self, now: ClockReading) {
+        (self.deadlines).search_unread_removals(now.monotonic, &self.sites);
         self.attest_sites(now, [..]);
         self.next_tick_at = now.monotonic + self.schedule.compute_next_tick_delay(now.wall);
-        self.metrics
-            .attesting
-            .set(self.can_attest(now.monotonic).into());
+        self.metrics.attesting.set(self.can_sign().into());
+        let is_blocked = self.deadlines.is_ledger_blocked(now.monotonic);
+        self.metrics.storage_blocked.set(is_blocked.into());
         self.metrics
             .clock_trusted
             .set(self.clock.is_trusted().into());
         self.metrics
             .overdue_sites
-            .set(self.find_overdue_sites(now.monotonic).count() as u64);
+            .set(self.deadlines.iter_overdue_sites(now.monotonic).count() as u64);
         let is_ready = self.metrics.check_readiness().is_ok();
         self.metrics.ready.set(is_ready.into());
         let subscriber_counts = self
@@ -403,16 +389,11 @@ impl Attester {
         let mut jobs = Vec::new();
         for range in ranges {
             for (id, site) in self.sites.range_mut(range) {
-                let deadline = self.deadlines.by_site.get(id);
-                let is_overdue = deadline.is_some_and(|deadline| *deadline <= now.monotonic);
+                let is_overdue = self.deadlines.is_overdue(now.monotonic, *id);
                 let Some(signer) = signer.filter(|_| !is_overdue) else {
                     site.discard_chain();
                     continue;
                 };
-                // The chains remain, so that the end of a stall needs no signature for any site.
-                if now.monotonic >= self.deadlines.all_sites {
-                    continue;
-                }
                 let spacing = self.overlaps.get_value_spacing();
                 if let Some(height) =
                     site.extend_replaced_chains(now.wall, spacing, &mut self.outbox)
@@ -479,7 +460,7 @@ impl Attester {
 
     pub(crate) fn complete_status(&self, now: ClockReading, status: &mut ReplicaStatus) {
         status.wall_time = now.wall;
-        status.overdue_sites = self.find_overdue_sites(now.monotonic).collect();
+        status.overdue_sites = self.deadlines.iter_overdue_sites(now.monotonic).collect();
         if !self.clock.is_trusted() {
             status
                 .attestation_stop_reason

@@ -58,11 +58,11 @@ mod transfer;
 mod upload_wait;
 mod voter;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use qlease_core::{Digest, MonotonicTime, ReplicaId, TrustBundle};
-use qlease_registry::{ReplicaStatus, Response};
+use qlease_registry::{ReplicaStatus, Response, Role};
 
 use self::activation::Activation;
 use self::activity::{Activity, Inactivity};
@@ -91,7 +91,7 @@ pub(crate) use self::state::is_initialized;
 pub use self::stored_log::StoredLog;
 use self::transfer::OutgoingTransfers;
 use crate::cluster_clock::ClusterClock;
-use crate::event::{Deadlines, LedgerEvent, REVOCATION_DEADLINE, Requester};
+use crate::event::{Deadlines, LedgerEvent, Requester};
 use crate::keys::KeyStore;
 use crate::link::Transmit;
 use crate::message::Nonce;
@@ -309,9 +309,11 @@ impl Ledger {
         Some(self.phase.get_registry()?.get_configuration().version)
     }
 
-    /// Returns the fingerprints of the operators' keys.
-    pub(crate) fn list_operator_keys(&self) -> BTreeSet<Digest> {
-        self.phase.list_operator_keys()
+    /// Returns the operators' roles by the fingerprints of their keys.
+    pub(crate) fn list_operator_roles(&self) -> BTreeMap<Digest, Role> {
+        let registry = self.phase.get_registry().into_iter();
+        let operators = registry.flat_map(|registry| &registry.get_configuration().operators);
+        BTreeMap::from_iter(operators.map(|(key, operator)| (*key, operator.role.clone())))
     }
 
     /// Lists the authors whose urgent submissions the transport should leave unread for now.
@@ -428,7 +430,7 @@ impl Ledger {
             .suspend_signing(&mut self.context, &mut self.phase);
     }
 
-    /// R8: a new deadline is [`REVOCATION_DEADLINE`] away, so the heartbeat interval is often enough.
+    /// R8: a new deadline is 3 s away, so the heartbeat interval is often enough.
     /// One of a removal that waited behind a full window is nearer, and can be published that much late.
     fn publish_deadlines(&mut self, now: MonotonicTime) {
         let Some(log) = self.phase.get_log() else {
@@ -438,7 +440,7 @@ impl Ledger {
         self.context
             .events
             .push_back(LedgerEvent::Deadlines(Deadlines {
-                all_sites: now + REVOCATION_DEADLINE,
+                computed_at: now,
                 by_site,
             }));
     }

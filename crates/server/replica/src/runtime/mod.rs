@@ -164,7 +164,7 @@ fn spawn_workers(
     let inputs = ledger_queues.map(|(_, receiver)| receiver);
     let (attester_sender, attester_inputs) = crossbeam_channel::unbounded();
     let (events, event_receiver) = crossbeam_channel::unbounded();
-    let (operator_sender, operators) = watch::channel(ledger.list_operator_keys());
+    let (operator_sender, operators) = watch::channel(ledger.list_operator_roles());
     let (pause_sender, paused_authors) = watch::channel(Default::default());
     let channels = LedgerChannels {
         inputs,

@@ -1,6 +1,6 @@
 //! Opens and accepts connections, and passes their frames to the workers.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,12 +9,12 @@ use crossbeam_channel::Sender;
 use qlease_config::HostAddress;
 use qlease_core::codec::DecodeError;
 use qlease_core::feed::FEED_REQUEST_SIZE_MAX;
-use qlease_core::{Digest, PublicKey, ReplicaId, TrustBundle};
+use qlease_core::{Digest, PublicKey, ReplicaId, SiteId, TrustBundle};
 use qlease_net::{
     Connection, Endpoint, FrameReader, Identity, Link, LinkConfig, LinkEvent, Listener, NetError,
     Protocol, ServerKey,
 };
-use qlease_registry::{REQUEST_SIZE_MAX, Request};
+use qlease_registry::{REQUEST_SIZE_MAX, Request, Role};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
@@ -25,6 +25,7 @@ use super::router::Route;
 use super::workers::{Context, Queued};
 use crate::input::{AttesterInput, Inputs, LedgerInput};
 use crate::message::PEER_MESSAGE_SIZE_MAX;
+use crate::unread_removal::UnreadRemoval;
 use crate::{ClientId, ConnectionId, LinkId};
 
 /// The send queue of a peer: several proposals, sync responses and snapshot chunks of full size.
@@ -55,7 +56,7 @@ const REVERSE_CONNECTION_DELAY: Duration = Duration::from_secs(3);
 pub(super) struct Dispatcher {
     pub(super) ledger_inputs: [Sender<Queued<LedgerInput>>; 3],
     pub(super) attester_inputs: Sender<Queued<AttesterInput>>,
-    pub(super) operators: watch::Receiver<BTreeSet<Digest>>,
+    pub(super) operators: watch::Receiver<BTreeMap<Digest, Role>>,
     /// The authors whose urgent decisions exceed their backlog window.
     pub(super) paused_authors: watch::Receiver<BTreeSet<Digest>>,
     /// Set in the copy that serves an operator's connection.
@@ -227,7 +228,7 @@ impl Network {
             .gateway_keys
             .borrow()
             .contains_key(&key_hash);
-        let is_operator = self.dispatcher.operators.borrow().contains(&key_hash);
+        let is_operator = self.dispatcher.operators.borrow().contains_key(&key_hash);
         let quota = if is_operator {
             connections
                 .operator_quotas
@@ -371,8 +372,9 @@ impl Dispatcher {
         link: LinkId,
         quota: Arc<Quota>,
     ) {
+        let mut site = None;
         let error = loop {
-            if let Err(error) = self.dispatch_frame(&mut reader, link, &quota).await {
+            if let Err(error) = self.dispatch_frame(&mut reader, link, &quota, &mut site).await {
                 break error;
             }
         };
@@ -390,6 +392,7 @@ impl Dispatcher {
         reader: &mut FrameReader,
         link: LinkId,
         quota: &Arc<Quota>,
+        subscribed_site: &mut Option<SiteId>,
     ) -> Result<(), ConnectionError> {
         let mut next_report_time = Instant::now();
         let report_upload = |size| {
@@ -412,13 +415,17 @@ impl Dispatcher {
         let frame = reader.read_frame_with_progress(report_upload).await?;
         if let Some(frame) = self.context.environment.filter_inbound(link, frame) {
             let mut inputs = Inputs::from_frame(link, &frame)?;
-            self.prepare_submission(&mut inputs, quota).await;
+            // A gateway repeats its subscription for each repair, which must not wait for the ledger.
+            inputs.ledger.take_if(|input| {
+                matches!(input, LedgerInput::Subscribe(_, site) if subscribed_site.replace(*site) == Some(*site))
+            });
+            let removal = self.prepare_submission(link, &mut inputs, quota).await;
             self.context.router.handle_frame(link, &frame);
             let is_expensive = inputs
                 .ledger
                 .as_ref()
                 .is_some_and(LedgerInput::is_expensive);
-            let permit = quota.acquire_permit(frame.len(), is_expensive).await;
+            let permit = quota.acquire_permit(frame.len(), is_expensive, removal).await;
             self.queue_inputs(link, (inputs, Some(Arc::new(permit))));
         }
         Ok(())
@@ -426,21 +433,35 @@ impl Dispatcher {
 
     /// Verifies an operator's own decision, so that the ledger need not, and applies backpressure.
     /// Replicas that refused the excess instead would refuse different decisions, which then become
-    /// overdue (R8).
-    async fn prepare_submission(&self, inputs: &mut Inputs, quota: &Quota) {
-        if let Some(LedgerInput::Client(_, request, verified)) = &mut inputs.ledger
-            && let Request::Submit(signed) = &request.request
-            && let Some(operator_key) = &self.operator_key
-        {
-            *verified = quota
-                .run_exclusively(|| signed.verify_sole_approval(operator_key))
-                .await;
-            if signed.decision.command.is_urgent() {
-                let is_admitted = |paused: &BTreeSet<_>| !paused.contains(&signed.decision.author);
-                // The channel closes only while the replica stops.
-                self.paused_authors.clone().wait_for(is_admitted).await.ok();
-            }
+    /// overdue (R8). Reports an urgent decision to the attester, and returns it.
+    async fn prepare_submission(
+        &self,
+        link: LinkId,
+        inputs: &mut Inputs,
+        quota: &Quota,
+    ) -> Option<Arc<UnreadRemoval>> {
+        let Some(LedgerInput::Client(_, request, verified)) = &mut inputs.ledger else {
+            return None;
+        };
+        let (Request::Submit(signed), Some(operator_key)) = (&request.request, &self.operator_key)
+        else {
+            return None;
+        };
+        *verified = quota
+            .run_exclusively(|| signed.verify_sole_approval(operator_key))
+            .await;
+        if !signed.decision.command.is_urgent() {
+            return None;
         }
+        let role = self.operators.borrow().get(&link.get_key_hash()).cloned();
+        let now = self.context.environment.read_clocks().monotonic;
+        let removal = UnreadRemoval::new(now, role.unwrap_or(Role::Viewer), &signed.decision.command);
+        let report = AttesterInput::UnreadRemoval(Arc::downgrade(&removal));
+        self.queue_inputs(link, (report.into(), None));
+        let is_admitted = |paused: &BTreeSet<_>| !paused.contains(&signed.decision.author);
+        // The channel closes only while the replica stops.
+        self.paused_authors.clone().wait_for(is_admitted).await.ok();
+        Some(removal)
     }
 
     /// A queue is closed only while the replica stops, so failures to send are ignored.

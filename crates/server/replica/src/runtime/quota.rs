@@ -10,6 +10,8 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{PublicKey, TrustBundle};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::unread_removal::UnreadRemoval;
+
 /// The most frames of one sender that wait for a worker.
 const QUEUE_SLOT_COUNT: u32 = 64;
 
@@ -31,6 +33,8 @@ const BURST_WINDOW: Duration = Duration::from_millis(900);
 #[derive(Debug)]
 pub(super) struct Quota {
     slots: Arc<Semaphore>,
+    /// R8: urgent decisions never wait behind the sender's other requests.
+    urgent_slots: Arc<Semaphore>,
     slot_count: u32,
     uploads: Semaphore,
     cpu_budget: Mutex<TokenBucket>,
@@ -44,6 +48,8 @@ pub(super) struct Quota {
 pub(super) struct Permit {
     quota: Arc<Quota>,
     _slots: OwnedSemaphorePermit,
+    /// Set if the frame is an operator's urgent decision.
+    pub(super) removal: Option<Arc<UnreadRemoval>>,
 }
 
 impl Quota {
@@ -62,6 +68,7 @@ impl Quota {
     fn with_slot_count(slot_count: u32, replica_key: Option<PublicKey>) -> Arc<Self> {
         Arc::new(Self {
             slots: Arc::new(Semaphore::new(slot_count as usize)),
+            urgent_slots: Arc::new(Semaphore::new(slot_count as usize)),
             slot_count,
             uploads: Semaphore::new(UPLOAD_COUNT_MAX),
             cpu_budget: Mutex::default(),
@@ -75,6 +82,7 @@ impl Quota {
         self: &Arc<Self>,
         frame_size: usize,
         is_expensive: bool,
+        removal: Option<Arc<UnreadRemoval>>,
     ) -> Permit {
         let minimum = if is_expensive {
             self.slot_count / 2 + 1
@@ -83,8 +91,7 @@ impl Quota {
         };
         let slot_count = ((frame_size * self.slot_count as usize / QUEUE_SIZE) as u32 + 1)
             .clamp(minimum, self.slot_count);
-        let slots = self
-            .slots
+        let slots = [&self.slots, &self.urgent_slots][usize::from(removal.is_some())]
             .clone()
             .acquire_many_owned(slot_count)
             .await
@@ -94,9 +101,11 @@ impl Quota {
         if !delay.is_zero() {
             tokio::time::sleep(delay).await;
         }
+        removal.iter().for_each(|removal| removal.record_queuing());
         Permit {
             quota: self.clone(),
             _slots: slots,
+            removal,
         }
     }
 

@@ -1,12 +1,12 @@
 //! The threads of the ledger and the attester.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Select, Sender, TryRecvError};
 use qlease_core::{Digest, MonotonicTime, TrustBundle};
-use qlease_registry::GatewayKeys;
+use qlease_registry::{GatewayKeys, Role};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -41,8 +41,8 @@ pub(super) struct LedgerChannels {
     pub(super) inputs: [Receiver<Queued<LedgerInput>>; 3],
     pub(super) events: Sender<LedgerEvent>,
     pub(super) bundle: watch::Sender<Arc<TrustBundle>>,
-    /// The fingerprints of the operators' keys.
-    pub(super) operators: watch::Sender<BTreeSet<Digest>>,
+    /// By the fingerprints of their keys.
+    pub(super) operators: watch::Sender<BTreeMap<Digest, Role>>,
     pub(super) paused_authors: watch::Sender<BTreeSet<Digest>>,
 }
 
@@ -62,6 +62,8 @@ pub(super) fn run_ledger(
         select.recv(queue);
     }
     let mut configuration_version = ledger.get_configuration_version();
+    // R8: each with the time at which the ledger read it, until deadlines of a later time have left.
+    let mut read_removals = VecDeque::new();
     while !context.stop.is_cancelled() {
         let start = Instant::now();
         for queue in &channels.inputs {
@@ -74,13 +76,15 @@ pub(super) fn run_ledger(
                 {
                     continue;
                 }
+                let removal = permit.as_ref().and_then(|permit| permit.removal.clone());
                 charge_work(permit, || ledger.handle_input(read_time(), input))?;
+                read_removals.extend(removal.map(|removal| (read_time(), removal)));
             }
         }
         ledger.advance(read_time())?;
         if configuration_version < ledger.get_configuration_version() {
             configuration_version = ledger.get_configuration_version();
-            channels.operators.send_replace(ledger.list_operator_keys());
+            channels.operators.send_replace(ledger.list_operator_roles());
         }
         let paused_authors = ledger.list_paused_authors(read_time());
         if *channels.paused_authors.borrow() != paused_authors {
@@ -90,8 +94,13 @@ pub(super) fn run_ledger(
             if let LedgerEvent::GatewayKeys(keys) = &event {
                 context.gateway_keys.send_replace(keys.clone());
             }
+            let covered_until = match &event {
+                LedgerEvent::Deadlines(deadlines) => deadlines.computed_at,
+                _ => MonotonicTime::ZERO,
+            };
             // The attester ends only when the replica stops.
             channels.events.send(event).ok();
+            read_removals.drain(..read_removals.partition_point(|(time, _)| *time < covered_until));
         }
         context.send_frames(|| ledger.poll_transmit());
         if channels.bundle.borrow().epoch != ledger.get_certified_bundle().epoch {
@@ -228,7 +237,7 @@ mod tests {
         ] {
             let error = codec::decode::<u8>(&[], 1).unwrap_err();
             let input = LedgerInput::MalformedFrame(ReplicaId(index), error);
-            let permit = Quota::for_replica(key).acquire_permit(1, false).await;
+            let permit = Quota::for_replica(key).acquire_permit(1, false, None).await;
             sender.send((input, Some(Arc::new(permit)))).unwrap();
         }
         let channels = LedgerChannels {
