@@ -4,10 +4,9 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (8)
+## Open (7)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
-- [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
@@ -15,19 +14,17 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (9)
+## Partly fixed (7)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
-- [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
-- [Two lying proposers delay consecutive heights, and an acknowledgement takes over 3 s](lying-proposer-keeps-its-turn.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (389)
+## Fixed (392)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -51,6 +48,7 @@ mechanism or the release that had it is gone.
 - [A benchmark could hide a violation (T6)](benchmark-repeats-run-with-violation.md)
 - [`--block-unknown` blocks the words of titles and notes, and later notes then revoke robots](block-unknown-blocks-note-words.md)
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
+- [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
 - [A replica with a blocked log did not exit after a fatal error](blocked-log-prevents-fatal-exit.md)
 - [Blocking a word reported success for a robot that stayed trusted](blocked-word-hides-trusted-robot.md)
 - [A capitalized ID makes a list revoke excluded robots and omit listed ones](capitalized-id-disables-sections.md)
@@ -116,6 +114,7 @@ mechanism or the release that had it is gone.
 - [A firewall that admits only the agent's port blocks joins and moves](discovery-ignores-listen-port.md)
 - [The disk forecast counts a move to another file system as growth](disk-forecast-counts-move-as-growth.md)
 - [A restart ended the low-disk warning (U13)](disk-forecast-lost-at-restart.md)
+- [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [Ditto marks dropped rows from a revocation](ditto-marks-drop-rows.md)
 - [The doctor calls a recovering replica stopped](doctor-calls-recovering-replica-stopped.md)
 - [Without a quorum, `doctor` called a running gateway stopped](doctor-calls-running-gateway-stopped.md)
@@ -219,6 +218,7 @@ mechanism or the release that had it is gone.
 - [A long round trip counts as an overload, and slows robots](long-round-trip-counts-as-overload.md)
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
+- [Two lying proposers delay consecutive heights, and an acknowledgement takes over 3 s](lying-proposer-keeps-its-turn.md)
 - [One malformed ID hides a check's other neighbours from the contact list](malformed-id-hides-other-contacts.md)
 - [`set-map` accepted floors that no pose can be on](map-beyond-range-of-poses.md)
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)

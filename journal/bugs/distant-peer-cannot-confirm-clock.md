@@ -1,6 +1,6 @@
 # One slow link keeps five working replicas from issuing leases
 
-- **Status:** partly fixed for round trips of up to 800 ms, open above that
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** renewals need five working replicas (A1, B10), each with "a round trip of at most 400 ms to four" peers (`docs/deployment.md`).
 - **Symptom:** replicas 0 and 1 have a round trip of 440 ms, and all other links are fast. `status` says that two more may fail. Replicas 5 and 6 stop,
@@ -9,10 +9,9 @@
   needs 400 ms to all six peers, not to four. `status` names neither the slow link nor this cause.
 - **Fix:** a sample of 400 ms that agrees proves a true offset of at most 500 ms. A slower sample now counts if it proves that same bound, or a disagreement.
   It never replaces a current faster one, and two of the four confirming peers must still be within 400 ms. So the largest clock error that can pass is unchanged.
-- **Remains:** a round trip of R leaves the offset uncertain by R / 2. Between correct clocks, the bound is therefore certain to be met only up to 800 ms on
-  a symmetric path, and never above 1 s. Accepting more would weaken R7. `docs/deployment.md` allows any round trip to two of the six peers,
-  so the promise is still broken above 800 ms. `status` does not name such a link.
+- **Second fix:** a round trip of R leaves the offset uncertain by R / 2, so a peer over 800 ms away may never prove that bound. Three such proofs include a correct peer's, so
+  the fourth peer now only has to agree within its uncertainty, at up to 2 s. With at most two faulty peers, the largest clock error that can pass is again unchanged.
+- **Not possible:** with two near and two distant peers, both near ones can lie, and no measurement bounds the error below R / 2. So `docs/deployment.md` now asks for 800 ms to a fifth peer.
 - **Cost:** none.
 - **Test:** `testing/system/test_replica_links.py`, and
-  `r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples` in `attester/clock_monitor.rs`.
-  `testing/system/test_replica_links.py` shows the remainder at 1.1 s, and is expected to fail.
+  `r7_two_distant_peers_confirm_a_clock_only_within_the_bound_of_precise_samples` and the test after it, in `attester/clock_monitor.rs`.

@@ -4,7 +4,7 @@ import queue
 import shutil
 import socket
 import time
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -14,7 +14,6 @@ from .harness import (
     Replica,
     Sandbox,
     TcpProxy,
-    expect_known_bug,
     poll_until,
     update_config,
     wait_until,
@@ -120,9 +119,7 @@ def test_replica_with_a_distant_fourth_peer_becomes_ready(
     # Otherwise the connection that replica 1 opens bypasses the delay.
     network.block_links([0], [1])
     replicas[0].start_process()
-    is_bug = round_trip_s > 0.8
-    with expect_known_bug("distant-peer-cannot-confirm-clock") if is_bug else nullcontext():
-        wait_for_ready_count(cluster, 5, 25)
+    wait_for_ready_count(cluster, 5, 25)
 
 
 @pytest.mark.cores(2)

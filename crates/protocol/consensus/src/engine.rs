@@ -78,13 +78,15 @@ impl Consensus {
 
     /// Moves to the height after `tip`, whose block must be durable. A `tip` that is not beyond the
     /// current one is ignored, because forgetting the current height's votes would be unsafe.
-    pub fn start_height(&mut self, tip: Tip, validators: ValidatorSet) {
+    /// `commit_round` is the round of the block's certificate.
+    pub fn start_height(&mut self, tip: Tip, commit_round: u32, validators: ValidatorSet) {
         if tip.height <= self.parameters.tip.height {
             return;
         }
-        let fault_count = self.parameters.validators.get_fault_count_max() as u32;
-        let has_failed = tip.height == self.get_height() && self.get_round() >= fault_count;
-        let failed_rounds = (0..fault_count).filter(|_| has_failed);
+        // After more than f failed rounds, skipping would lead to a proposer that has failed too.
+        let is_skip_useful = tip.height == self.get_height()
+            && commit_round as usize <= self.parameters.validators.get_fault_count_max();
+        let failed_rounds = 0..commit_round * u32::from(is_skip_useful);
         self.parameters.failed_proposers =
             Vec::from_iter(failed_rounds.map(|round| self.parameters.select_proposer(round)));
         self.parameters.tip = tip;

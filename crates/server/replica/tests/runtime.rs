@@ -19,7 +19,9 @@ use qlease_core::signing_key::generate_random_bytes;
 use qlease_core::{
     ClusterId, Digest, Epoch, SignatureSuite, SigningKey, SiteId, Timing, TrustBundle, codec,
 };
-use qlease_fixtures::{create_genesis, create_robot_command, create_robot_id, create_site_enrolment, wait_until};
+use qlease_fixtures::{
+    create_genesis, create_robot_command, create_robot_id, create_site_enrolment, wait_until,
+};
 use qlease_net::{
     Endpoint, FrameReader, FrameWriter, Identity, NetError, Protocol, ServerKey, connect,
 };
@@ -193,7 +195,11 @@ fn create_cluster(directory: &Path, operator_key: &SigningKey) -> (Genesis, Vec<
     };
     let genesis = Genesis {
         gateway_keys: Vec::from(["north", "south"].map(|site_name| {
-            GatewayKey::new(site_name, site_name, create_gateway_key(site_name).get_public_key())
+            GatewayKey::new(
+                site_name,
+                site_name,
+                create_gateway_key(site_name).get_public_key(),
+            )
         })),
         ..create_genesis(&bundle, operator_key, [])
     };

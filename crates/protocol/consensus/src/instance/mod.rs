@@ -36,7 +36,7 @@ pub(crate) struct Parameters {
     pub(crate) validators: ValidatorSet,
     /// The last height at which each replica was proven to have signed twice, if it is recent.
     pub(crate) equivocation_heights: BTreeMap<ReplicaId, Height>,
-    /// The first f proposers of the previous height, if this replica saw all of their rounds fail. One of
+    /// The proposers of the rounds that failed at the previous height, if those were at most f. One of
     /// them can still be the tip's author, because a later proposer repeats a block that has a polka.
     pub(crate) failed_proposers: Vec<ReplicaId>,
 }
@@ -250,6 +250,13 @@ impl Instance {
             return Ok(None);
         }
         let parameters = &self.host.parameters;
+        // A skipped proposer proposes nothing, because a quorum of nil prevotes may need its own.
+        if self.core.driver.step_is_propose() && parameters.is_round_skipped(round) {
+            return Ok(Some(VerifiedInput::Timeout {
+                round,
+                step: Step::Propose,
+            }));
+        }
         if self.core.driver.step_is_propose()
             && parameters.select_proposer(round) == parameters.replica_id
             && self.host.list_own_statements(round).next().is_none()
@@ -258,12 +265,6 @@ impl Instance {
             return Ok(Some(VerifiedInput::OwnBlock {
                 round,
                 block: self.choose_block(application)?,
-            }));
-        }
-        if self.core.driver.step_is_propose() && parameters.is_round_skipped(round) {
-            return Ok(Some(VerifiedInput::Timeout {
-                round,
-                step: Step::Propose,
             }));
         }
         if let Some(step) = self.find_skippable_step(application) {

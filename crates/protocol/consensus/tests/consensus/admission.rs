@@ -285,7 +285,7 @@ fn flood_for_the_next_height_does_not_evict_the_proposal() {
     });
     assert!(node.deliver_messages([]).log_entries.is_empty());
 
-    node.engine.start_height(tip, VALIDATORS.clone());
+    node.engine.start_height(tip, 0, VALIDATORS.clone());
     assert_eq!(
         list_votes(&node.deliver_messages([])),
         BTreeSet::from([(0, Claim::Prevote(Some(block_digest)))])

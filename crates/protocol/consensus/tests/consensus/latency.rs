@@ -5,7 +5,7 @@ use std::time::Duration;
 use qlease_consensus::{Claim, Message, PROPOSER_ROTATION_HEIGHTS, Statement};
 
 use crate::cluster::{Cluster, Network};
-use crate::node::{create_block, create_proposal, sign_claim};
+use crate::node::{VALIDATORS, create_block, create_proposal, sign_claim};
 
 const ONE_WAY_DELAY: Duration = Duration::from_millis(35);
 /// The 3 s acknowledgement bound, less the 700 ms receipt delay and the client's round trip.
@@ -114,6 +114,56 @@ fn proposer_whose_block_commits_after_two_failed_rounds_is_replaced() {
     assert!(measure_commit(&mut cluster, 2) <= (2 + 2 + 3) * ONE_WAY_DELAY);
     assert_eq!(cluster.nodes[2].blocks[1].block.author.0, 2);
     assert_eq!(measure_commit(&mut cluster, 3), 3 * ONE_WAY_DELAY);
+}
+
+/// Replica 0's block gets a polka in round 0 but no commit, and replica 1 repeats it in round 1.
+fn commit_repeated_block(cluster: &mut Cluster<ScriptedNetwork>) {
+    cluster.network.rewrite = |receiver, message| {
+        let statement = message.get_statements()[0].statement;
+        let is_withheld = match (message, statement.claim) {
+            (Message::Proposal { .. }, _) => [3, 4].contains(&receiver),
+            (Message::Vote(_), Claim::Prevote(_)) => receiver > 2,
+            _ => false,
+        };
+        (statement.round > 0 || !is_withheld).then(|| message.clone())
+    };
+    measure_commit(cluster, 1);
+    let first = &cluster.nodes[2].blocks[0];
+    assert_eq!((first.certificate.round, first.block.author.0), (1, 0));
+}
+
+#[test]
+fn proposer_whose_block_commits_after_one_failed_round_is_replaced() {
+    let mut cluster = create_cluster(|_, _| None);
+    commit_repeated_block(&mut cluster);
+    assert!(measure_commit(&mut cluster, 2) <= (2 + 3) * ONE_WAY_DELAY);
+    assert_eq!(cluster.nodes[2].blocks[1].block.author.0, 1);
+}
+
+#[test]
+fn skipping_a_correct_proposer_beside_two_crashed_replicas_costs_no_timeout() {
+    let mut cluster = create_cluster(|_, _| None);
+    commit_repeated_block(&mut cluster);
+    cluster.network.rewrite = |_, message| Some(message.clone());
+    cluster.run_for(Duration::from_secs(1));
+    for node in &mut cluster.nodes[5..] {
+        node.engine.set_voting_enabled(false);
+    }
+    cluster.submit_request(0..7, 2);
+    cluster.run_for((2 + 3) * ONE_WAY_DELAY);
+    assert_eq!(cluster.nodes[2].blocks.len(), 2);
+}
+
+#[test]
+fn proposers_are_not_skipped_after_more_than_two_failed_rounds() {
+    let mut cluster = create_cluster(|_, message| Some(message.clone()));
+    let tip = create_block(0, &[1]).to_tip();
+    for node in &mut cluster.nodes {
+        node.engine.start_height(tip, 4, VALIDATORS.clone());
+    }
+    cluster.submit_request([0], 2);
+    // The proposal and the prevote. A skipped proposer sends only a nil prevote.
+    assert_eq!(cluster.message_count, 2);
 }
 
 #[test]

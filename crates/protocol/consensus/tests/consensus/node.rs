@@ -130,11 +130,12 @@ impl Node {
             self.mempool.arrival_times.remove(request);
             self.mempool.committed_requests.insert(*request);
         }
+        let round = committed.certificate.round;
         self.blocks.push(committed);
         self.vote_log.clear();
         self.synced_entry_count = 0;
         self.engine
-            .start_height(get_tip(&self.blocks), VALIDATORS.clone());
+            .start_height(get_tip(&self.blocks), round, VALIDATORS.clone());
     }
 
     /// Restarts with the synced vote log and at most `unsynced_entry_count` later entries.

@@ -138,7 +138,7 @@ fn vote_log_with_a_missing_entry_stops_the_replica() {
 fn replica_whose_blocks_are_older_than_its_vote_log_abstains() {
     let mut node = Node::new(0);
     node.engine
-        .start_height(create_block(0, &[1]).to_tip(), VALIDATORS.clone());
+        .start_height(create_block(0, &[1]).to_tip(), 0, VALIDATORS.clone());
     node.submit_request(MonotonicTime::ZERO, 2);
     assert!(!node.deliver_messages([]).messages.is_empty());
     node.restart(0);

@@ -22,8 +22,8 @@ const STEP_THRESHOLD: Duration = Duration::from_millis(10);
 /// The longest round trip of a precise sample; an intercontinental path fits.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(400);
 
-/// The largest true offset at which a precise sample can agree. A slower sample must prove the same
-/// bound, because one that spans a pause is so uncertain that it would agree with any clock.
+/// The largest true offset at which a precise sample can agree. f + 1 samples must prove this bound,
+/// because a slow one, or one that spans a pause, is so uncertain that it agrees with a wrong clock.
 const AGREEING_OFFSET_MAX: Duration = AGREEMENT_TOLERANCE.saturating_add(ROUND_TRIP_MAX);
 
 /// How long a sample counts. It spans several probe intervals, so one lost probe changes nothing.
@@ -121,10 +121,15 @@ impl ClockMonitor {
 
     /// Returns the median offset of all clocks while this one is untrusted and 2f peers have replied.
     fn estimate_correction_us(&self) -> i64 {
-        if self.is_trusted || self.samples.len() < 2 * self.fault_count {
+        let samples = || {
+            self.samples
+                .values()
+                .filter(|sample| sample.is_conclusive())
+        };
+        if self.is_trusted || samples().count() < 2 * self.fault_count {
             return 0;
         }
-        let peer_offsets = self.samples.values().map(|sample| sample.offset_us);
+        let peer_offsets = samples().map(|sample| sample.offset_us);
         let mut offsets = Vec::from_iter(peer_offsets.chain([0]));
         offsets.sort_unstable();
         offsets[offsets.len() / 2]
@@ -142,7 +147,7 @@ impl ClockMonitor {
         peer_time: WallTime,
     ) {
         let round_trip = now.monotonic.saturating_duration_since(sent_at);
-        if sent_at > now.monotonic || round_trip / 2 > AGREEING_OFFSET_MAX {
+        if sent_at > now.monotonic || round_trip > SAMPLE_LIFETIME {
             return;
         }
         let offset_us = subtract_times(peer_time, now.wall - round_trip / 2);
@@ -151,8 +156,8 @@ impl ClockMonitor {
             round_trip,
             received_at: now.monotonic,
         };
-        let has_precise_sample = self.samples.get(&peer).is_some_and(ClockSample::is_precise);
-        if !sample.is_precise() && (has_precise_sample || !sample.is_conclusive()) {
+        let compute_rank = |sample: &ClockSample| (sample.is_precise(), sample.is_conclusive());
+        if self.samples.get(&peer).map(compute_rank) > Some(compute_rank(&sample)) {
             return;
         }
         self.samples.insert(peer, sample);
@@ -162,13 +167,16 @@ impl ClockMonitor {
                 .filter(|sample| sample.get_direction() == direction)
                 .count()
         };
-        // Of the 2f peers that must be within `ROUND_TRIP_MAX`, f can be faulty.
-        let precise_count = self
-            .samples
-            .values()
-            .filter(|sample| sample.is_precise() && sample.get_direction() == 0)
-            .count();
-        if count_peers(0) >= 2 * self.fault_count && precise_count >= self.fault_count {
+        let count_agreeing = |predicate: fn(&ClockSample) -> bool| {
+            let samples = self.samples.values().filter(|sample| predicate(sample));
+            samples.filter(|sample| sample.get_direction() == 0).count()
+        };
+        // One of f + 1 conclusive samples is from a correct peer. Of the 2f peers that must be within
+        // `ROUND_TRIP_MAX`, f can be faulty.
+        if count_peers(0) >= 2 * self.fault_count
+            && count_agreeing(ClockSample::is_conclusive) > self.fault_count
+            && count_agreeing(ClockSample::is_precise) >= self.fault_count
+        {
             self.is_trusted = true;
         } else if self.is_trusted && count_peers(-1).max(count_peers(1)) > self.fault_count {
             tracing::warn!(
@@ -297,6 +305,30 @@ mod tests {
                 monitor.is_trusted(),
                 expected,
                 "{near_offsets_ms:?}, {round_trip_ms} ms, {peer_time_ms} ms"
+            );
+        }
+    }
+
+    #[test]
+    fn r7_peer_at_any_distance_completes_three_that_prove_the_bound_unless_it_disagrees() {
+        for (near_offsets_ms, round_trip_ms, peer_time_ms, expected) in [
+            (&[0, 0, 0][..], 1100, 1100, true),
+            (&[0, 0, 0], 1100, 1201, false),
+            (&[0, 0, 0], 1100, -101, false),
+            (&[0, 0], 1100, 550, false),
+            (&[0, 0, 101], 1100, 550, false),
+        ] {
+            let mut monitor = ClockMonitor::new(START, 2);
+            report_offsets(&mut monitor, near_offsets_ms);
+            let now = START + Duration::from_millis(round_trip_ms);
+            let peer_time = WallTime(START.wall.0.saturating_add_signed(peer_time_ms * 1000));
+            for peer in (near_offsets_ms.len() as u8 + 1..5).map(ReplicaId) {
+                monitor.handle_reply(now, peer, START.monotonic, peer_time);
+            }
+            assert_eq!(
+                monitor.is_trusted(),
+                expected,
+                "{near_offsets_ms:?}, {peer_time_ms} ms"
             );
         }
     }

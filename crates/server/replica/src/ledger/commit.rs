@@ -17,6 +17,8 @@ use crate::message::{Nonce, Payload};
 /// The effects of blocks that are durable.
 pub(super) struct StoredBatch {
     pub(super) height: Height,
+    /// The round of the last block's certificate.
+    pub(super) commit_round: u32,
     /// The log's epoch before the blocks.
     pub(super) first_epoch: Epoch,
     pub(super) epoch: Epoch,
@@ -38,6 +40,7 @@ pub(super) fn store_batch(
 ) -> Result<Option<StoredBatch>, ReplicaError> {
     let (first_tip, first_epoch) = (state.tip, state.registry.get_trust_bundle().epoch);
     let mut batch = Batch::new(context.storage.open_view()?);
+    let mut commit_round = 0;
     for committed in blocks {
         if let Some(sender) = sender
             && let Err(error) = committed.verify(&state.tip, &state.validators)
@@ -52,6 +55,7 @@ pub(super) fn store_batch(
         let Payload {
             decisions, nonces, ..
         } = state.execute_block(&committed, mempool, &mut batch, context)?;
+        commit_round = committed.certificate.round;
         mempool.record_block(
             &state.registry,
             decisions,
@@ -81,6 +85,7 @@ pub(super) fn store_batch(
     ));
     Ok(Some(StoredBatch {
         height,
+        commit_round,
         first_epoch,
         epoch,
         versions: batch.versions,

@@ -79,7 +79,7 @@ impl Ledger {
             decision_count: batch.decisions.len(),
         });
         self.context.publish_commit(batch.height, batch.versions);
-        self.start_next_height(now, batch.decisions)?;
+        self.start_next_height(now, batch.commit_round, batch.decisions)?;
         Ok(true)
     }
 
@@ -116,6 +116,7 @@ impl Ledger {
     fn start_next_height(
         &mut self,
         now: MonotonicTime,
+        commit_round: u32,
         applied: Vec<DecisionRecord>,
     ) -> Result<(), ReplicaError> {
         self.context.metrics.decisions.inc_by(applied.len() as u64);
@@ -129,7 +130,7 @@ impl Ledger {
         };
         self.snapshot_server
             .open_due_snapshots(now, &log.state, &*self.context.storage)?;
-        log.voter.start_height(&log.state);
+        log.voter.start_height(&log.state, commit_round);
         (self.reconfiguration).announce_next_keys(&mut self.context, &log.state.registry);
         log.decided = None;
         for (requester, rejection) in self.mempool.revalidate_entries(&log.state.registry) {

@@ -101,9 +101,9 @@ impl Voter {
     }
 
     /// Moves to the height after the tip of `state`, which must be durable and new.
-    pub(super) fn start_height(&mut self, state: &State) {
+    pub(super) fn start_height(&mut self, state: &State, commit_round: u32) {
         self.consensus
-            .start_height(state.tip, state.validators.clone());
+            .start_height(state.tip, commit_round, state.validators.clone());
         self.unsynced_entries.clear();
         self.has_deferred_block = false;
         self.record_count = 0;

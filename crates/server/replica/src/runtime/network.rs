@@ -374,7 +374,10 @@ impl Dispatcher {
     ) {
         let mut site = None;
         let error = loop {
-            if let Err(error) = self.dispatch_frame(&mut reader, link, &quota, &mut site).await {
+            if let Err(error) = self
+                .dispatch_frame(&mut reader, link, &quota, &mut site)
+                .await
+            {
                 break error;
             }
         };
@@ -425,7 +428,9 @@ impl Dispatcher {
                 .ledger
                 .as_ref()
                 .is_some_and(LedgerInput::is_expensive);
-            let permit = quota.acquire_permit(frame.len(), is_expensive, removal).await;
+            let permit = quota
+                .acquire_permit(frame.len(), is_expensive, removal)
+                .await;
             self.queue_inputs(link, (inputs, Some(Arc::new(permit))));
         }
         Ok(())
@@ -455,7 +460,8 @@ impl Dispatcher {
         }
         let role = self.operators.borrow().get(&link.get_key_hash()).cloned();
         let now = self.context.environment.read_clocks().monotonic;
-        let removal = UnreadRemoval::new(now, role.unwrap_or(Role::Viewer), &signed.decision.command);
+        let removal =
+            UnreadRemoval::new(now, role.unwrap_or(Role::Viewer), &signed.decision.command);
         let report = AttesterInput::UnreadRemoval(Arc::downgrade(&removal));
         self.queue_inputs(link, (report.into(), None));
         let is_admitted = |paused: &BTreeSet<_>| !paused.contains(&signed.decision.author);

@@ -84,7 +84,9 @@ pub(super) fn run_ledger(
         ledger.advance(read_time())?;
         if configuration_version < ledger.get_configuration_version() {
             configuration_version = ledger.get_configuration_version();
-            channels.operators.send_replace(ledger.list_operator_roles());
+            channels
+                .operators
+                .send_replace(ledger.list_operator_roles());
         }
         let paused_authors = ledger.list_paused_authors(read_time());
         if *channels.paused_authors.borrow() != paused_authors {
