@@ -24,7 +24,7 @@ mechanism or the release that had it is gone.
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (392)
+## Fixed (393)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -373,6 +373,7 @@ mechanism or the release that had it is gone.
 - [A stale manifest left a gap in an audit log that counted as complete](stale-manifest-leaves-audit-gap.md)
 - [Timed fault tests fail on shared cores](stall-test-fails-on-shared-cores.md)
 - [A read over a slow link reports no quorum while five replicas run](starved-connection-reports-no-quorum.md)
+- [A backup of the state verifies with keys that the trust bundle cannot authenticate](state-backup-of-earlier-epoch.md)
 - [`decision status` said that a proposal with too few approvals can never commit](status-calls-unapproved-proposal-final.md)
 - [A silent gateway behind a shared name hides the other's reports from the console](stopped-gateway-delays-console-modes.md)
 - [A suggestion in the console drops the other robots of its row](suggestion-drops-other-robots-of-row.md)

@@ -214,6 +214,17 @@ def test_backup_from_before_a_replacement_is_extended(sandbox: Sandbox) -> None:
     assert hosts.get_robot_statuses() == {"amr-1": "revoked"}
 
 
+def test_pruned_directories_extend_the_backup(hosts: Hosts) -> None:
+    hosts.run_qlease("audit export --out pruned.archive")
+    hosts.submit_change("audit prune --archive pruned.archive")
+    hosts.import_robots(["amr-2"])
+    hosts.submit_change("robot revoke amr-1")
+    hosts.delete_data_directories([3, 4])
+    assert hosts.run_playbook("recover.yml", qlease_backup_files=["pruned.archive"]) == 0
+    assert COMPLETENESS_CLAIM in hosts.playbook.read_log()
+    assert hosts.confirm_robots() == {"amr-1": "revoked", "amr-2": "active"}
+
+
 def test_surviving_disk_is_read_in_a_new_host(sandbox: Sandbox) -> None:
     hosts = Hosts(sandbox, replica_count=4, host_count=5)
     hosts.import_robots(["amr-1"])

@@ -33,12 +33,22 @@
             test ! -e {{ qlease_bundle_file }} || break
           done
           test -n "$*" || exit 0
+          printf '%s\n' "$@" >directories
           qlease backup create --data-dir "$@" --trust-bundle trust-bundle.toml --out backup --output json
           chmod 644 backup
         stdin: "{{ lookup('file', qlease_lost_bundle_file) }}"
-      register: qlease_export
-      changed_when: qlease_export.stdout != ''
-      failed_when: qlease_export.rc != 0 and 'no data directory has a usable log' not in qlease_export.stderr
+      register: qlease_whole_export
+      changed_when: qlease_whole_export.stdout != ''
+      failed_when: qlease_whole_export.rc != 0 and 'no data directory has a usable log' not in qlease_whole_export.stderr
+
+    - name: Continue the backup, if the log is pruned
+      ansible.builtin.import_tasks: continue_backup.yml
+      when: qlease_backup_files != [] and 'log is pruned' in qlease_whole_export.stderr
+
+    - name: Record the result
+      ansible.builtin.set_fact:
+        qlease_export: "{{ qlease_part_export if qlease_part_export.rc is defined else qlease_whole_export }}"
+        qlease_export_suffix: "{{ 'part' if qlease_part_export.rc is defined else 'archive' }}"
 
     - name: Say why the data directory is not usable
       ansible.builtin.debug:
@@ -49,7 +59,7 @@
     - name: Fetch the backup
       ansible.builtin.fetch:
         src: "{{ qlease_temporary.path }}/backup"
-        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}-{{ (qlease_export.stdout | from_json).decision_count | int }}.archive"
+        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}-{{ (qlease_export.stdout | from_json).decision_count | int }}.{{ qlease_export_suffix }}"
         flat: true
       become: false
       register: qlease_fetch
@@ -71,7 +81,7 @@
     - name: List the replicas' backups of this and earlier runs
       ansible.builtin.find:
         paths: ["{{ qlease_recovery_directory }}"]
-        patterns: "*.archive"
+        patterns: ["*.archive", "*.part"]
       register: qlease_archives
 
     - name: Verify the replicas' backups

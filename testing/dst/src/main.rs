@@ -69,6 +69,7 @@ fn print_totals(reports: &[RunReport]) {
     print_sum("step_count", |report| report.step_count);
     print_sum("decision_count", |report| report.decision_count);
     print_sum("revocation_count", |report| report.revocation_count);
+    print_sum("pruned_replay_count", |report| report.pruned_replay_count);
     print_sum("epoch_change_count", |report| report.epoch_change_count);
     print_sum("suspension_count", |report| report.suspension_count);
     print_sum("lease_count", |report| report.lease_count);

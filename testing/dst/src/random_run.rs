@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::node::{GATEWAY_COUNT, REPLICA_COUNT, ROBOT_COUNT, ZONE_COUNT};
 use crate::{Behaviour, Conditions, Fault, Node, Operation, RunReport, Setup, Simulation};
 
-/// Each step submits at most one decision and injects at most one kind of fault.
+/// Each step submits at most one decision, and a pruning or a replay, and injects at most one kind of fault.
 const SAFETY_STEP_COUNT: usize = 30;
 const HOUR_MS: i64 = 3_600_000;
 
@@ -42,6 +42,8 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
     fault_kinds.shuffle(&mut generator.rng);
     fault_kinds.truncate(generator.rng.random_range(1..=FAULT_KINDS.len()));
 
+    let pruning_probability = generator.choose_item(&[0.0, 0.3]);
+
     let mut faults = generator.sample_behaviour();
     for _ in 0..SAFETY_STEP_COUNT {
         faults
@@ -50,6 +52,10 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
         simulation.run_for(generator.sample_duration(400))?;
         if generator.rng.random_bool(0.6) {
             simulation.submit_operation(generator.sample_operation())?;
+        }
+        if generator.rng.random_bool(pruning_probability) {
+            let replay = Operation::Replay(generator.rng.random_range(0..SAFETY_STEP_COUNT));
+            simulation.submit_operation(generator.choose_item(&[Operation::PruneLog, replay]))?;
         }
         // A short wait puts the next fault in the middle of a consensus round.
         let wait_max_ms = generator.choose_item(&[40, 400]);

@@ -9,9 +9,11 @@ mod export;
 mod final_block;
 mod format;
 mod offline;
+mod pruning;
 mod reader;
 mod replay;
 mod restore;
+mod search;
 mod state_export;
 mod writer;
 
@@ -27,8 +29,10 @@ use qlease_registry::{AuditError, GenesisError, Lineage, LogHead, ReceiptError};
 
 pub use self::comparison::BackupDifference;
 pub use self::offline::{DirectoryReport, OfflineBackup, SurvivingLog, create_offline_backup};
+pub use self::pruning::PruningPlan;
 pub use self::replay::{ArchiveSummary, EntryVisitor, VerifiedArchive, verify_archive};
 pub use self::restore::{RestoreFile, RestoreHeader, RestoredState, restore_archive};
+pub use self::search::Archive;
 use crate::ClientError;
 
 /// The last sequence of each cluster in a log.
@@ -47,8 +51,9 @@ fn list_log_ends(lineage: &Lineage, cluster_id: ClusterId, last_sequence: u64) -
 pub struct ExportOptions {
     /// Replaced atomically, once the new part is verified.
     pub output_file: PathBuf,
-    /// The part to continue. Without it, the new part starts where the log does.
-    pub previous_file: Option<PathBuf>,
+    /// Ends with the part to continue. Without one, the new part starts where the log does. Only a
+    /// backup of a pruned data directory needs the earlier parts.
+    pub previous_files: Vec<PathBuf>,
     /// Whether to keep the operators' signatures even where the log hash does not need them.
     pub keeps_signatures: bool,
 }
@@ -122,6 +127,26 @@ pub enum ArchiveError {
     EpochGap { expected: Epoch, actual: Epoch },
     #[error("log does not continue the previous part, which has another cluster or history")]
     UnrelatedPart,
+    #[error(
+        "the cluster has pruned the next decisions, {first_sequence} to {last_sequence}; continue the archive that holds them, or start a new backup without --after"
+    )]
+    PrunedSuccessor {
+        first_sequence: u64,
+        last_sequence: u64,
+    },
+    #[error(
+        "archive lacks the decisions {first_sequence} to {last_sequence}, which pruning would drop; name the earlier parts too, or write them with `qlease audit export`"
+    )]
+    UnarchivedDecisions {
+        first_sequence: u64,
+        last_sequence: u64,
+    },
+    #[error(
+        "the directory's log is pruned up to decision {0}; pass all parts of a backup that reaches it to --after"
+    )]
+    PrunedDirectory(u64),
+    #[error("archive is from another cluster")]
+    OtherCluster,
     #[error("part has a whole state, so it starts a backup and cannot continue one")]
     MisplacedState,
     #[error("backup has no decision in common with this cluster")]
@@ -150,7 +175,7 @@ pub enum ArchiveError {
     )]
     UnrelatedTrustBundle(Epoch),
     #[error(
-        "log ends with signatures of epoch {actual}, which a trust bundle of epoch {expected_min} cannot authenticate; use an earlier bundle"
+        "archive rests on signatures of epoch {actual}, which a trust bundle of epoch {expected_min} cannot authenticate; use an earlier bundle"
     )]
     UntrustedCheckpoint { expected_min: Epoch, actual: Epoch },
     #[error("log differs from the one that a quorum of replicas signed")]

@@ -90,7 +90,9 @@ impl Client {
         });
         let matches = read_result!(self, query, QueryResult::LogMatches(matches) => matches)?;
         let Some(&sequence) = matches.sequences.first() else {
-            return Ok(0);
+            let pruned = self.get_lineage().await?.pruned;
+            let earlier = pruned.filter(|end| end.is_before(time));
+            return Ok(earlier.map_or(0, |end| end.head.sequence));
         };
         // Only log times are in order. The first probe ends the search unless the clocks have stepped back.
         let (mut candidates, mut probe, mut result) = (1..=sequence, sequence, 0);
@@ -116,6 +118,15 @@ impl DecisionSearch {
         &self.filter
     }
 
+    /// Returns the sequence before the log's start, if archives may hold further matches.
+    pub async fn find_archived_sequence(&self) -> Result<Option<u64>, ClientError> {
+        let lineage = self.client.get_lineage().await?;
+        let is_irrelevant = (lineage.pruned.zip(self.filter.since))
+            .is_some_and(|(end, since)| end.is_before(since));
+        let sequence = lineage.get_start_sequence();
+        Ok(Some(sequence).filter(|_| self.first_sequence <= sequence && !is_irrelevant))
+    }
+
     /// Returns the next `limit` matches, newest first. Fewer mean that the search has ended.
     pub async fn read_matches(
         &mut self,
@@ -134,12 +145,18 @@ impl DecisionSearch {
                 .buffered(CONCURRENT_READ_COUNT_MAX)
                 .try_concat()
                 .await?;
+            // Only the entries before the log's start are missing.
+            let has_reached_start = matches.len() < candidates.sequences.len();
             decisions.extend(
                 matches
                     .into_iter()
                     .filter(|decision| self.has_exact_names(decision)),
             );
-            self.next_sequence = candidates.next_sequence;
+            self.next_sequence = if has_reached_start {
+                0
+            } else {
+                candidates.next_sequence
+            };
         }
         decisions.sort_by_key(|decision| std::cmp::Reverse(decision.sequence));
         Ok(decisions)

@@ -10,8 +10,8 @@ use crate::{Client, ClientError};
 impl Client {
     /// Returns where the cluster's log comes from.
     pub async fn get_lineage(&self) -> Result<Lineage, ClientError> {
-        // Only a restored cluster has the genesis state of another.
-        if self.get_genesis().await?.trust_bundle.cluster == self.get_trust_bundle().cluster {
+        // Under earlier rules, no cluster is restored or pruned.
+        if !self.has_latest_rules().await? {
             return Ok(Lineage::default());
         }
         read_result!(self, Query::Lineage, QueryResult::Lineage(lineage) => lineage)
@@ -19,8 +19,7 @@ impl Client {
 
     /// Returns the sequence before the first entry that the cluster stores.
     pub async fn get_start_sequence(&self) -> Result<u64, ClientError> {
-        let start = self.get_lineage().await?.log_start;
-        Ok(start.map_or(0, |start| start.head.sequence))
+        Ok(self.get_lineage().await?.get_start_sequence())
     }
 
     /// Returns the bundle of the cluster's first epoch.

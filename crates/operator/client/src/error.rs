@@ -39,6 +39,17 @@ pub enum ClientError {
     Input(#[from] InputError),
     #[error("no replica supplied valid audit log entries from sequence {0}")]
     LogUnavailable(u64),
+    #[error(
+        "decision {digest} was committed at log sequence {sequence} and never applies again, but it is pruned; `qlease audit list --archive FILE... --from {sequence}` shows its outcome"
+    )]
+    DecisionPruned {
+        digest: DecisionDigest,
+        sequence: u64,
+    },
+    #[error(
+        "the cluster's audit log starts after decision {0}; only archives hold the earlier ones"
+    )]
+    LogPruned(u64),
     #[error("replicas agree on a result that does not belong to the query")]
     UnexpectedResult,
     #[error(

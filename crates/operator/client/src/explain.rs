@@ -26,6 +26,9 @@ pub struct Explanation {
     pub report: Option<ReportedStatus>,
     /// The latest changes, newest first. Empty if too few replicas have that part of the audit log.
     pub history: Vec<HistoryEvent>,
+    /// The last decision that only archives hold, if `history` lacks the robot's first change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub archived_sequence: Option<u64>,
     /// The last site of a retired, released or blocked ID, if that part of the audit log is available.
     pub former_site: Option<String>,
     /// The last labels of a retired, released or blocked ID, if that part of the audit log is available.
@@ -101,6 +104,13 @@ impl Client {
             .into_iter()
             .map(|event| describe_event(&sites, event))
             .collect();
+        let archived_sequence = match history
+            .last()
+            .map_or(robot.version + 1, |event| event.version)
+        {
+            1 => None,
+            _ => Some(self.get_start_sequence().await?).filter(|sequence| *sequence > 0),
+        };
         let directory = directory?;
         let site_status = match (&robot.site, reports) {
             (None, _) => Cow::default(),
@@ -124,6 +134,7 @@ impl Client {
             report: site_status.robots.get(robot_id).copied(),
             robot,
             history,
+            archived_sequence,
             former_site: former
                 .former_sites
                 .last()

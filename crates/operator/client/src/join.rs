@@ -182,19 +182,18 @@ impl Client {
             .collect())
     }
 
-    /// Returns the usable tokens, each with the key fingerprint and the name of its creator.
+    /// Returns the usable tokens, each with the key fingerprint and the name of its creator, unless
+    /// its creation is pruned.
     pub async fn list_token_authors(
         &self,
-    ) -> Result<Vec<(TokenView, Digest, String)>, ClientError> {
+    ) -> Result<Vec<(TokenView, Option<(Digest, String)>)>, ClientError> {
         let mut tokens = self.list_join_tokens().await?;
         tokens.retain(|token| token.state == "usable");
         let reads = stream::iter(tokens).map(|token| async {
-            let creation = self.read_log_entry(token.record.sequence).await?;
-            Ok((
-                token,
-                creation.signed.decision.author,
-                creation.get_author_name().into(),
-            ))
+            let creation = self.find_log_entry(token.record.sequence).await?;
+            let author = creation
+                .map(|entry| (entry.signed.decision.author, entry.get_author_name().into()));
+            Ok((token, author))
         });
         reads
             .buffered(CONCURRENT_QUERY_COUNT_MAX)

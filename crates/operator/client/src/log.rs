@@ -8,7 +8,9 @@ use std::ops::RangeInclusive;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
-use qlease_registry::{DecisionDigest, LogEntry, LogHead, Query, QueryResult, Request, Response};
+use qlease_registry::{
+    DecisionDigest, LogEntry, LogHead, Query, QueryResult, Request, Response, StoredDecision,
+};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
@@ -48,7 +50,7 @@ pub enum DecisionState {
 }
 
 impl Client {
-    /// Resolves an unknown outcome.
+    /// Resolves an unknown outcome. Fails with [`ClientError::DecisionPruned`] if only archives have it.
     pub async fn get_decision_status(
         &self,
         digest: DecisionDigest,
@@ -114,10 +116,13 @@ impl Client {
     }
 
     pub(crate) async fn read_log_entry(&self, sequence: u64) -> Result<LogEntry, ClientError> {
-        (self.find_log_entry(sequence).await?).ok_or(ClientError::LogUnavailable(sequence))
+        let page = LogReader::new(self, sequence, sequence)
+            .read_next_page()
+            .await?;
+        (page.and_then(|mut entries| entries.pop())).ok_or(ClientError::LogUnavailable(sequence))
     }
 
-    /// Returns `None` if the cluster was restored from a state that follows the entry.
+    /// Returns `None` if the entry is pruned, or the cluster was restored from a state that follows it.
     pub(crate) async fn find_log_entry(
         &self,
         sequence: u64,
@@ -127,7 +132,7 @@ impl Client {
     }
 
     /// Describes the decisions from `first_sequence` to `last_sequence`, which must not exceed that
-    /// of [`Self::get_log_head`].
+    /// of [`Self::get_log_head`]. It omits those before the log's start.
     pub async fn list_decisions(
         &self,
         first_sequence: u64,
@@ -189,6 +194,16 @@ impl<'a> LogReader<'a> {
         Ok(None)
     }
 
+    /// Does [`Self::read_page`], but fails instead of omitting an entry.
+    pub(crate) async fn read_next_page(&mut self) -> Result<Option<Vec<LogEntry>>, ClientError> {
+        let expected_sequence = self.next_sequence;
+        let page = self.read_page().await?;
+        match self.next_sequence - page.as_ref().map_or(0, Vec::len) as u64 {
+            sequence if sequence == expected_sequence => Ok(page),
+            sequence => Err(ClientError::LogPruned(sequence - 1)),
+        }
+    }
+
     async fn fetch_verified_page(&self) -> Result<Page, ClientError> {
         let mut sources = self.client.transport.list_log_sources().into_iter();
         let (mut attempts, mut pending_ids) = (FuturesUnordered::new(), Vec::new());
@@ -217,17 +232,18 @@ impl<'a> LogReader<'a> {
                     _ => continue,
                 },
             };
-            if let Some(last) = entries.last()
-                && self.is_requested_chain(&entries)
-                && self
-                    .client
-                    .find_decision(last.record.digest)
-                    .await?
-                    .as_ref()
-                    == Some(&last.record)
-            {
-                self.client.transport.set_log_source(replica_id);
-                return Ok(Page::Entries(entries));
+            let Some(last) = entries.last().filter(|_| self.is_requested_chain(&entries)) else {
+                continue;
+            };
+            match self.client.find_stored_decision(last.record.digest).await? {
+                Some(StoredDecision::Record(record)) if record == last.record => {
+                    self.client.transport.set_log_source(replica_id);
+                    return Ok(Page::Entries(entries));
+                }
+                Some(StoredDecision::Pruned(sequence)) if sequence >= self.next_sequence => {
+                    return Ok(Page::LogStart(sequence));
+                }
+                _ => {}
             }
         }
         Err(ClientError::LogUnavailable(self.next_sequence))

@@ -10,7 +10,7 @@ use qlease_registry::limits::PAGE_ROBOT_COUNT_MAX;
 use qlease_registry::{
     Configuration, DecisionDigest, DecisionRecord, Genesis, LogHead, Query, QueryAnswer,
     QueryResult, Request, Response, RobotEvent, RobotFilter, RobotPage, RobotRecord, Role,
-    SiteSummary,
+    SiteSummary, StoredDecision,
 };
 
 use crate::read_quorum::{AnswerCollector, RejectionCollector, ReplicatedHeadCollector};
@@ -153,12 +153,30 @@ impl Client {
         read_result!(self, query, QueryResult::RobotHistory(events) => events)
     }
 
-    /// Returns the result of a committed decision. It is not an acknowledgement (R3).
+    /// Finds a committed decision, which may be pruned.
+    pub(crate) async fn find_stored_decision(
+        &self,
+        digest: DecisionDigest,
+    ) -> Result<Option<StoredDecision>, ClientError> {
+        match self.run_query(Query::Decision(digest)).await? {
+            QueryResult::Decision(record) => Ok(record.map(StoredDecision::Record)),
+            QueryResult::PrunedDecision(sequence) => Ok(Some(StoredDecision::Pruned(sequence))),
+            _ => Err(ClientError::UnexpectedResult),
+        }
+    }
+
+    /// Returns the result of a committed decision, or fails if it is pruned. It is not an acknowledgement (R3).
     pub(crate) async fn find_decision(
         &self,
         digest: DecisionDigest,
     ) -> Result<Option<DecisionRecord>, ClientError> {
-        read_result!(self, Query::Decision(digest), QueryResult::Decision(record) => record)
+        match self.find_stored_decision(digest).await? {
+            Some(StoredDecision::Pruned(sequence)) => {
+                Err(ClientError::DecisionPruned { digest, sequence })
+            }
+            Some(StoredDecision::Record(record)) => Ok(Some(record)),
+            None => Ok(None),
+        }
     }
 
     /// Returns the end of the audit log.

@@ -3,7 +3,7 @@
 //! The state omits what happened under earlier rules, and says so. Only then is the log read, and its
 //! changes go through the replicas' own [`RobotDetails::replay_change`].
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use qlease_core::RobotId;
@@ -60,7 +60,7 @@ impl Client {
     }
 
     /// Returns the revocations that cover each of `robots` at the version in its record. Only if the
-    /// audit log is unavailable can one have [`Revocations::has_unrecorded`].
+    /// audit log is unavailable or pruned can one have [`Revocations::has_unrecorded`].
     pub async fn get_revocations(
         &self,
         robots: &[(RobotId, RobotRecord)],
@@ -120,7 +120,7 @@ impl Client {
         Ok(details.collect())
     }
 
-    /// Completes `robots` within `scope`. After an error they are unchanged.
+    /// Completes `robots` within `scope`, unless their changes precede the log's start. After an error they are unchanged.
     pub(crate) async fn add_omitted_changes(
         &self,
         robots: &mut [(RobotId, RobotDetails)],
@@ -128,12 +128,14 @@ impl Client {
     ) -> Result<(), ClientError> {
         let cursors = (robots.iter())
             .filter_map(|(robot_id, details)| Some((robot_id, scope.find_last_sequence(details)?)));
-        let mut histories = HashMap::<_, Vec<_>>::new();
-        self.walk_histories::<()>(cursors.collect(), usize::MAX, |entry, change, _| {
+        let (mut histories, mut complete_ids) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
+        self.walk_histories::<()>(cursors.collect(), usize::MAX, |entry, change, is_first| {
             let (sequence, digest) = (entry.record.sequence, entry.record.digest);
             let history = histories.entry(change.robot_id.clone()).or_default();
             history.push((change.action.clone(), Revocation { sequence, digest }));
-            ControlFlow::Continue(!scope.starts_at(&change.action, sequence))
+            let is_start = scope.starts_at(&change.action, sequence);
+            complete_ids.extend((is_start || is_first).then(|| change.robot_id.clone()));
+            ControlFlow::Continue(!is_start)
         })
         .await?;
         for (robot_id, details) in robots {
@@ -142,7 +144,10 @@ impl Client {
                 for (action, decision) in history.iter().rev() {
                     replayed.replay_change(action, *decision);
                 }
-                scope.merge_details(details, replayed);
+                match complete_ids.contains(robot_id) {
+                    true => scope.merge_details(details, replayed),
+                    false => scope.merge_partial_details(details, replayed),
+                }
             }
         }
         Ok(())
@@ -168,6 +173,16 @@ impl DetailScope {
             (_, RobotAction::Reinstate { .. } | RobotAction::Release { .. }) => true,
             (Self::Revocations, _) => false,
             (Self::TrustAfter(known_sequence), _) => sequence <= known_sequence,
+        }
+    }
+
+    /// Adds what a replay shows that lacks the robot's earlier changes. `details` still say that they omit some.
+    fn merge_partial_details(self, details: &mut RobotDetails, replayed: RobotDetails) {
+        if let Self::Revocations = self {
+            let recorded = &mut details.revocations.recorded;
+            recorded.extend(replayed.revocations.recorded);
+            recorded.sort();
+            recorded.dedup();
         }
     }
 

@@ -55,6 +55,8 @@ pub enum SubmissionResult {
     Acknowledged(Acknowledgement),
     /// A quorum refused the decision for a permanent cause.
     Refused(Rejection),
+    /// A correct replica says that it was committed at this sequence, and that its outcomes are pruned.
+    Pruned(u64),
     /// The deadline passed before the decision was written to any connection.
     NotSent,
     /// The deadline passed after the decision was written to a connection.
@@ -93,6 +95,8 @@ struct Stage {
     /// The replicas that know the key or, once it is confirmed, have the decision.
     confirming_replicas: BTreeSet<ReplicaId>,
     committed_replicas: BTreeSet<ReplicaId>,
+    /// The sequence at which each replica says that the decision is pruned.
+    pruned_sequences: BTreeMap<ReplicaId, u64>,
     receipts: ReceiptCollector,
     rejections: RejectionCollector,
 }
@@ -351,6 +355,14 @@ impl Submission {
                     }
                 }
             }
+            Response::Pruned(sequence) => {
+                let sequences = &mut self.stage.pruned_sequences;
+                sequences.insert(replica_id, sequence);
+                let matching = sequences.values().filter(|other| **other == sequence);
+                if matching.count() > self.bundle.get_fault_count_max() {
+                    self.finish_submission(SubmissionResult::Pruned(sequence));
+                }
+            }
             // R3: a removed operator is refused every receipt, even that of an applied decision.
             Response::Rejected(rejection) => match self.inquiry_counts.get_mut(&replica_id) {
                 Some(count @ 1..) => *count -= 1,
@@ -412,6 +424,7 @@ impl Stage {
             deliveries: BTreeMap::new(),
             confirming_replicas: BTreeSet::new(),
             committed_replicas: BTreeSet::new(),
+            pruned_sequences: BTreeMap::new(),
             receipts: ReceiptCollector::new(digest),
             rejections: RejectionCollector::default(),
         }

@@ -352,6 +352,9 @@ impl Client {
         match result {
             SubmissionResult::Acknowledged(acknowledgement) => Ok(acknowledgement),
             SubmissionResult::Refused(rejection) => Err(ClientError::Rejected(rejection)),
+            SubmissionResult::Pruned(sequence) => {
+                Err(ClientError::DecisionPruned { digest, sequence })
+            }
             SubmissionResult::NotSent => Err(ClientError::NotSent {
                 digest,
                 details: describe_timeout(),

@@ -418,6 +418,14 @@ impl SiteDirectory {
             ConfigurationChange::RotateAttestationKeys => {
                 ("rotate_attestation_keys", "cluster".into(), String::new())
             }
+            ConfigurationChange::PruneLog(end) => (
+                "prune_log",
+                "cluster".into(),
+                format!(
+                    "decisions up to {}; log hash {}",
+                    end.head.sequence, end.head.log_hash
+                ),
+            ),
             ConfigurationChange::ChangeSuite(suite) => (
                 "rotate_attestation_keys",
                 "cluster".into(),

@@ -218,16 +218,10 @@ impl SiteMirror<'_> {
     ) -> Result<Vec<(RobotId, SiteRobot)>, ClientError> {
         let read_robots = async |robot_ids| -> Result<Vec<_>, ClientError> {
             let mut robots = self.client.read_stored_details(robot_ids).await?;
-            match self
+            (self
                 .client
-                .add_omitted_changes(&mut robots, DetailScope::Sites)
-                .await
-            {
-                // A cluster that was restored without its log will never have the entry.
-                Err(ClientError::LogUnavailable(sequence))
-                    if self.client.find_log_entry(sequence).await?.is_none() => {}
-                result => result?,
-            }
+                .add_omitted_changes(&mut robots, DetailScope::Sites))
+            .await?;
             Ok(Vec::from_iter(robots.into_iter().map(|(id, details)| {
                 (id, SiteRobot::from_details(&details, self.site_id))
             })))

@@ -114,7 +114,8 @@ impl RegistryCache {
         let decisions = client
             .list_decisions(sequence + 1, head_sequence)
             .await
-            .ok()?;
+            .ok()
+            .filter(|decisions| decisions.len() as u64 == head_sequence - sequence)?;
         let entries = decisions.iter().flat_map(|decision| &decision.entries);
         let ids: BTreeSet<_> = entries
             .filter_map(|entry| entry.target.parse().ok())

@@ -307,6 +307,9 @@ impl LogVerifier {
             role.map_err(|rejection| AuditError::Unauthorized(record.sequence, rejection))?;
         let replayed = self.execute_block(record.height, is_growth_limited, |block| {
             block.set_time(record.time.map(|time| time.clock_reading));
+            // A replay keeps no earlier records. The log's end authenticates this outcome.
+            block.is_archive_end_unknown =
+                record.outcomes == [Outcome::Rejected(EntryError::UnknownArchiveEnd)];
             block.execute_decision(&entry.signed, record.digest, &role)
         });
 

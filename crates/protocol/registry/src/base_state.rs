@@ -159,18 +159,22 @@ impl LogOrigin {
 impl Registry {
     /// Computes the head before the first entry that the cluster stores.
     pub fn compute_start_head(&self) -> LogHead {
-        let start = self.lineage.log_start;
-        start.map_or_else(|| self.genesis.compute_head(), |start| start.head)
+        (self.lineage.get_start_head()).unwrap_or_else(|| self.genesis.compute_head())
     }
 
     /// Returns the sequence of that head.
     pub fn get_start_sequence(&self) -> u64 {
+        self.lineage.get_start_sequence()
+    }
+
+    /// Returns the sequence of the state from which the log replays, with its pruned entries.
+    pub fn get_origin_sequence(&self) -> u64 {
         self.lineage
             .log_start
             .map_or(0, |start| start.head.sequence)
     }
 
-    /// Reads the state from which the stored log replays.
+    /// Reads that state.
     pub fn read_origin(&self, source: &dyn RecordSource) -> Result<LogOrigin, StorageError> {
         let Some(start) = self.lineage.log_start else {
             return Ok(LogOrigin::Genesis(self.genesis.clone()));

@@ -18,7 +18,7 @@ use crate::{
     GatewayKeyChange, JoinTokenKey, KeyRegistration, LimitScope, LimitUsage, LogEntry, LogHead,
     Outcome, RecordChange, RecordSource, Registry, Revocations, RobotChange, RobotRecord, Role,
     RulesVersion, SignedDecision, Site, SiteDefinition, StorageError, Table, VerifiedDecision,
-    encode_log_key, find_decision_record,
+    encode_log_key, find_stored_decision,
 };
 
 /// What a block changed.
@@ -46,6 +46,8 @@ pub struct BlockExecutor<'a> {
     /// Whether the cluster-wide limits of rules version 1 apply.
     is_growth_limited: bool,
     time: Option<BlockTime>,
+    /// Whether the next decision prunes up to a record that the log lacks.
+    pub(crate) is_archive_end_unknown: bool,
 }
 
 /// The parts of the state that a block has changed so far.
@@ -53,6 +55,7 @@ pub struct BlockExecutor<'a> {
 pub(crate) struct PendingChanges {
     /// Copies, which spare a second search of the fleet.
     pub(crate) robots: BTreeMap<RobotId, RobotRecord>,
+    pub(crate) robot_bases: Vec<StateRecord>,
     pub(crate) retired_keys: Vec<Digest>,
     pub(crate) grant_site_ids: BTreeSet<SiteId>,
     definition_site_ids: BTreeSet<SiteId>,
@@ -81,6 +84,7 @@ impl<'a> BlockExecutor<'a> {
             applied_digests: BTreeSet::new(),
             is_growth_limited,
             time: None,
+            is_archive_end_unknown: false,
         }
     }
 
@@ -121,7 +125,7 @@ impl<'a> BlockExecutor<'a> {
     ) -> Result<Option<LogEntry>, StorageError> {
         let digest = signed.compute_digest();
         if self.applied_digests.contains(&digest)
-            || find_decision_record(source, &digest)?.is_some()
+            || find_stored_decision(source, &digest)?.is_some()
         {
             return Ok(None);
         }
@@ -133,6 +137,7 @@ impl<'a> BlockExecutor<'a> {
             return Ok(None);
         };
         self.applied_digests.insert(digest);
+        self.is_archive_end_unknown = signed.decision.command.has_unknown_archive_end(source)?;
         let mut entry = self.execute_decision(signed, digest, &role);
         let signature_hash = (self.registry.rules_version >= RulesVersion::V3).then(|| {
             verified.map_or_else(
@@ -218,6 +223,7 @@ impl<'a> BlockExecutor<'a> {
             let facts = registry.robot_facts[&robot_id].clone();
             add_record(StateRecord::RobotFacts(robot_id, facts));
         }
+        pending.robot_bases.into_iter().for_each(&mut add_record);
         for (robot_id, record) in pending.robots {
             add_record(StateRecord::Robot(robot_id, record));
         }
@@ -565,6 +571,10 @@ impl<'a> BlockExecutor<'a> {
         }
         if let ConfigurationChange::SetPeerCells(cells) = change {
             self.change_records(|registry| registry.set_peer_cells(cells))?;
+        }
+        if let ConfigurationChange::PruneLog(end) = change {
+            let record = self.registry.prune_log(end, self.is_archive_end_unknown)?;
+            self.effects.changes.push(record.into());
         }
         if let ConfigurationChange::ChangeSiteSettings(site_id, change) = change {
             let site = self.registry.get_site_mut(*site_id)?;

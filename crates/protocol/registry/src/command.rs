@@ -405,6 +405,8 @@ pub enum ConfigurationChange {
     ChangeSuite(qlease_core::SignatureSuite),
     /// Replaces the list of the cells to which robots may move.
     SetPeerCells(Vec<crate::PeerCell>),
+    /// Drops the audit log up to the end of an archive that the approvers have verified.
+    PruneLog(crate::ArchiveEnd),
 }
 
 impl ConfigurationChange {

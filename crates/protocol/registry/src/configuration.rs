@@ -81,6 +81,8 @@ impl Configuration {
             ConfigurationChange::SetPeerCells(_) => {}
             // The site holds its settings.
             ConfigurationChange::ChangeSiteSettings(..) => {}
+            // The lineage holds the log's start.
+            ConfigurationChange::PruneLog(_) => {}
         }
         self.version += 1;
         Ok(())

@@ -154,6 +154,7 @@ impl Registry {
             genesis: genesis.clone(),
             height: Height(0),
             log_head: genesis.compute_head(),
+            pruning_sequence: 0,
             lineage: Default::default(),
             log_time: None,
             configuration: genesis.create_configuration()?,

@@ -32,6 +32,7 @@ mod outcome;
 mod peer_cells;
 mod person;
 mod protocol;
+mod pruning;
 mod query;
 mod receipt;
 mod records;
@@ -81,6 +82,7 @@ pub use protocol::{
     ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReplicaStatus, Request,
     Response,
 };
+pub use pruning::{ArchiveEnd, BaseRobotPage};
 pub use query::{
     LogHead, Query, QueryAnswer, QueryResult, RobotEvent, RobotFilter, RobotPage, SiteRobot,
     SiteRobotQuery, SiteSummary,
@@ -89,8 +91,8 @@ pub use receipt::{
     Acknowledgement, Receipt, ReceiptBatch, ReceiptCollector, ReceiptError, ReceiptSignature,
 };
 pub use records::{
-    MemoryRecords, RecordChange, RecordSource, StorageError, Table, encode_log_key,
-    find_decision_record, find_log_entry,
+    MemoryRecords, RecordChange, RecordSource, StorageError, StoredDecision, Table, encode_log_key,
+    find_decision_record, find_log_entry, find_stored_decision,
 };
 pub use registry::Registry;
 pub use removal_guard::RemovalGuard;

@@ -19,6 +19,7 @@ use crate::{
 pub struct RegistryLoader {
     genesis: Option<Genesis>,
     lineage: crate::Lineage,
+    pruning_sequence: u64,
     head: Option<(Height, LogHead)>,
     log_time: Option<WallTime>,
     configuration: Option<Configuration>,
@@ -75,7 +76,10 @@ impl RegistryLoader {
             StateRecord::Genesis(genesis) => self.genesis = Some(genesis),
             StateRecord::Restore(record) => self.lineage.restores.push(record),
             StateRecord::LogStart(start) => self.lineage.log_start = Some(start),
-            StateRecord::BasePage(..) => {}
+            StateRecord::BasePage(..) | StateRecord::RobotBase(..) => {}
+            StateRecord::PrunedLog(end, sequence) => {
+                (self.lineage.pruned, self.pruning_sequence) = (end, sequence)
+            }
             StateRecord::Head(height, log_head) => self.head = Some((height, log_head)),
             StateRecord::TimedHead(height, log_head, time) => {
                 (self.head, self.log_time) = (Some((height, log_head)), Some(time));
@@ -176,6 +180,7 @@ impl RegistryLoader {
         (self.lineage.restores).sort_by_key(|record| record.source_head.sequence);
         Ok(Registry {
             lineage: self.lineage,
+            pruning_sequence: self.pruning_sequence,
             rules_version,
             genesis,
             height,

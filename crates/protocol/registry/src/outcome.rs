@@ -264,4 +264,8 @@ pub enum EntryError {
         "robot's zones would have too many different end times; give several zones the same end"
     )]
     TooManyZoneEnds,
+    #[error("audit log already starts after decision {sequence}")]
+    AlreadyPruned { sequence: u64 },
+    #[error("the archive's last decision is not in this cluster's log")]
+    UnknownArchiveEnd,
 }

@@ -162,6 +162,8 @@ pub enum Response {
     ),
     /// An itinerary or one of its documents.
     MoveDocument(Option<Vec<u8>>),
+    /// Replaces `Committed` and `Receipt` for a pruned decision. It has the sequence.
+    Pruned(u64),
 }
 
 /// One replica's unverified measurement of its file system.

@@ -12,6 +12,7 @@ use qlease_core::directory::GatewayDirectory;
 use qlease_core::{Digest, Epoch, Height, RobotId, SiteId, SiteVersion, WallTime, ZoneId, ZoneSet};
 use serde::Serialize;
 
+pub(crate) use self::answer::create_range_after;
 pub use self::site_robots::{SiteRobot, SiteRobotQuery};
 use crate::limits::PAGE_ROBOT_COUNT_MAX;
 use crate::{
@@ -98,6 +99,8 @@ pub enum Query {
     ),
     /// An itinerary or one of its documents, by hash. Needs rules version 5.
     MoveDocument(Digest),
+    /// A page of the robots after this ID, as they were at the last pruning. Needs rules version 5.
+    BaseRobots(Option<RobotId>),
 }
 
 /// A result with the state at which a replica computed it.
@@ -165,6 +168,9 @@ pub enum QueryResult {
         Vec<Option<Digest>>,
     ),
     MoveDocument(Option<Vec<u8>>),
+    /// Replaces `Decision` for a pruned decision. It has the sequence.
+    PrunedDecision(u64),
+    BaseRobots(crate::BaseRobotPage),
 }
 
 /// The end of the audit log.

@@ -24,7 +24,7 @@ pub enum Table {
     /// The current state. All of it is loaded at start, and it is part of a snapshot.
     State,
     /// The [`DecisionRecord`] of each digest. It stays on disk, and is part of a snapshot because
-    /// R5 depends on it.
+    /// R5 depends on it. Of a pruned decision it may have only the sequence, as [`encode_log_key`] gives it.
     Decisions,
     /// The [`LogEntry`] of each sequence. It stays on disk, and applying a block never reads it.
     Audit,
@@ -69,13 +69,51 @@ pub trait RecordSource {
     }
 }
 
-/// Finds the result of the decision with `digest`.
+/// What a replica has of an applied decision.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StoredDecision {
+    /// Its result.
+    Record(DecisionRecord),
+    /// Only its sequence.
+    Pruned(u64),
+}
+
+impl StoredDecision {
+    /// Omits the result up to `pruned_sequence`, so that all replicas give the same answer.
+    #[must_use]
+    pub fn omit_pruned_result(self, pruned_sequence: u64) -> Self {
+        match self {
+            Self::Record(record) if record.sequence <= pruned_sequence => {
+                Self::Pruned(record.sequence)
+            }
+            stored => stored,
+        }
+    }
+}
+
+/// Finds the decision with `digest`. Only `None` means that it was never applied (R5).
+pub fn find_stored_decision(
+    source: &dyn RecordSource,
+    digest: &DecisionDigest,
+) -> Result<Option<StoredDecision>, StorageError> {
+    let Some(value) = source.get_record(Table::Decisions, &digest.0)? else {
+        return Ok(None);
+    };
+    Ok(Some(match value[..].try_into() {
+        Ok(key) => StoredDecision::Pruned(u64::from_be_bytes(key)),
+        Err(_) => StoredDecision::Record(decode_record(&value)?),
+    }))
+}
+
+/// Finds the result of the decision with `digest`, which a pruned one may lack.
 pub fn find_decision_record(
     source: &dyn RecordSource,
     digest: &DecisionDigest,
 ) -> Result<Option<DecisionRecord>, StorageError> {
-    let value = source.get_record(Table::Decisions, &digest.0)?;
-    value.as_deref().map(decode_record).transpose()
+    Ok(match find_stored_decision(source, digest)? {
+        Some(StoredDecision::Record(record)) => Some(record),
+        Some(StoredDecision::Pruned(_)) | None => None,
+    })
 }
 
 /// Finds the audit log entry with `sequence`.
@@ -168,6 +206,10 @@ pub(crate) enum StateRecord {
     Itinerary(Digest, Option<crate::itineraries::ItineraryRecord>),
     /// A document of an itinerary by its hash, or `None` once it is deleted. Needs rules version 5.
     MoveDocument(Digest, Option<Vec<u8>>),
+    /// The last pruned decision and the sequence of its pruning, or `None` and 0 after a restore. Needs rules version 5.
+    PrunedLog(Option<crate::ArchiveEnd>, u64),
+    /// A robot at the last pruning before its latest change. Needs rules version 5.
+    RobotBase(RobotId, Box<crate::RobotDetails>),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -193,6 +235,10 @@ impl StateRecord {
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
             Self::RetiredReplicaKey(fingerprint) => join(b"x/", &fingerprint.0),
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
+            Self::PrunedLog(..) => b"pruned".to_vec(),
+            Self::RobotBase(robot_id, _) => {
+                [BASE_KEY_PREFIX, b"r/", robot_id.as_str().as_bytes()].concat()
+            }
             Self::RulesVersion(_) => b"rules".to_vec(),
             Self::Revocations(robot_id, _) => join(b"v/", robot_id.as_str().as_bytes()),
             Self::RobotFacts(robot_id, _) => join(b"f/", robot_id.as_str().as_bytes()),

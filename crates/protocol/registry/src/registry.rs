@@ -20,6 +20,8 @@ use crate::{
 pub struct Registry {
     pub(crate) genesis: Genesis,
     pub(crate) lineage: crate::Lineage,
+    /// The decision that last pruned the log, or 0.
+    pub(crate) pruning_sequence: u64,
     pub(crate) height: Height,
     pub(crate) log_head: LogHead,
     pub(crate) log_time: Option<WallTime>,

@@ -51,8 +51,10 @@ pub struct RestoreRecord {
 pub struct Lineage {
     /// The restores that led to the cluster, oldest first.
     pub restores: Vec<RestoreRecord>,
-    /// The state at which the stored log starts, unless that is the genesis state.
+    /// The state from which the log replays, unless that is the genesis state.
     pub log_start: Option<LogStart>,
+    /// The last decision that only archives hold.
+    pub pruned: Option<crate::ArchiveEnd>,
 }
 
 /// The choices of a restore. Together with a backup, they determine the new cluster's first state.
@@ -179,11 +181,15 @@ impl Registry {
         };
         self.lineage.restores.push(record.clone());
         (self.configuration, self.operator_addition_count) = (configuration, 0);
-        Ok(vec![
+        let mut records = vec![
             StateRecord::Restore(record),
             StateRecord::Configuration(self.configuration.clone()),
             StateRecord::OperatorAdditionCount(0),
-        ])
+        ];
+        // The new cluster stores all of the backup's log, because its archives cannot continue the old ones.
+        records.extend((self.lineage.pruned.take()).map(|_| StateRecord::PrunedLog(None, 0)));
+        self.pruning_sequence = 0;
+        Ok(records)
     }
 
     /// Creates the configuration after `restore`.

@@ -64,6 +64,7 @@ impl Registry {
         facts.check_transfer(&record, &change.action)?;
         self.check_itinerary(change)?;
         let grant_index = self.prepare_action(&record, &facts, &change.action, context.role)?;
+        let base = self.create_robot_base(&change.robot_id, &record);
         facts.add_change(&record, &change.action, self.log_head.sequence + 1);
         let has_revocations = || self.get_revocations(&change.robot_id) != Revocations::default();
         record.apply_action(&change.action, grant_index, has_revocations);
@@ -90,6 +91,7 @@ impl Registry {
             self.robot_facts.insert(change.robot_id.clone(), facts);
             pending.fact_robot_ids.insert(change.robot_id.clone());
         }
+        pending.robot_bases.extend(base);
         self.store_robot(&change.robot_id, record, pending);
         Ok(Outcome::Applied {
             version,

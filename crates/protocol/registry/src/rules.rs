@@ -173,7 +173,7 @@ impl ConfigurationChange {
             {
                 RulesVersion::V5
             }
-            Self::ChangeSuite(_) => RulesVersion::V5,
+            Self::ChangeSuite(_) | Self::PruneLog(_) => RulesVersion::V5,
             Self::RemoveOperator(_)
             | Self::SetApprovalThreshold(_)
             | Self::ReplaceReplica { .. }

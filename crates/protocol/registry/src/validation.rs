@@ -143,6 +143,7 @@ impl ConfigurationChange {
             Self::RemoveOperator(_)
             | Self::RotateAttestationKeys
             | Self::ChangeSuite(_)
+            | Self::PruneLog(_)
             | Self::ActivateRules(_) => Ok(()),
         }
     }

@@ -1,5 +1,7 @@
 //! The parameters of one replica.
 
+use std::time::Duration;
+
 use qlease_consensus::Timeouts;
 use qlease_core::{Digest, ReplicaId, ReplicaKeys, SigningKey, TrustBundle};
 use rand::SeedableRng;
@@ -9,6 +11,9 @@ use crate::{AttestationSchedule, ReplicaError};
 
 /// The default of [`ReplicaOptions::retained_block_count`]. Their certificates take 121 MB.
 const RETAINED_BLOCK_COUNT: u64 = 10_000;
+
+/// The default of [`ReplicaOptions::pruning_delay`]. A peer is not ready once it is 3 s behind.
+const PRUNING_DELAY: Duration = Duration::from_secs(10);
 
 /// The parameters of one replica.
 #[derive(Clone)]
@@ -27,6 +32,8 @@ pub struct ReplicaOptions {
     pub timeouts: Timeouts,
     /// How many blocks to keep, at least 1. A peer that is further behind needs a snapshot.
     pub retained_block_count: u64,
+    /// How long to keep the blocks of a pruned log for a peer that has not reported them.
+    pub pruning_delay: Duration,
 }
 
 impl ReplicaOptions {
@@ -49,6 +56,7 @@ impl ReplicaOptions {
             ),
             timeouts: Timeouts::default(),
             retained_block_count: RETAINED_BLOCK_COUNT,
+            pruning_delay: PRUNING_DELAY,
         }
     }
 

@@ -61,6 +61,10 @@ impl Storage for Disk {
         self.apply_write(|contents| contents.commit(writes))
     }
 
+    fn free_audit_space(&mut self) -> Result<bool, StorageError> {
+        self.apply_write(MemoryStorage::free_audit_space)
+    }
+
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {
         self.apply_write(|contents| contents.append_vote_record(height, record))
     }

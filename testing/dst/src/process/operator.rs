@@ -13,9 +13,9 @@ use qlease_core::{
     ZoneSet,
 };
 use qlease_registry::{
-    ClientRequest, ClientResponse, Command, ConfigurationChange, Decision, Labels, Operator,
-    Outcome, Query, QueryAnswer, QueryResult, Request, Response, RobotAction, RobotChange,
-    RobotRecord, Role, SignedDecision,
+    ClientRequest, ClientResponse, Command, ConfigurationChange, Decision, DecisionRecord, Labels,
+    Operator, Outcome, Query, QueryAnswer, QueryResult, Request, Response, RobotAction,
+    RobotChange, RobotRecord, Role, SignedDecision,
 };
 
 use super::robot::create_robot_key;
@@ -42,6 +42,10 @@ pub enum Operation {
     ReplaceReplica(u8),
     /// Adds an operator of site 1, the author of [`Fault::FloodDecisions`](crate::Fault::FloodDecisions).
     AddSiteOperator,
+    /// Prunes the log up to the last acknowledged decision.
+    PruneLog,
+    /// Submits the acknowledged decision with this index again, modulo their count.
+    Replay(usize),
 }
 
 struct PendingDecision {
@@ -66,6 +70,12 @@ pub(crate) struct OperatorProcess {
     pub(crate) last_outcomes: Vec<Outcome>,
     /// The history of [`Operation::ChangeRobot`], by decision ID.
     pub(crate) records: BTreeMap<u64, checker::DecisionRecord>,
+    /// Each acknowledged decision with its result, by sequence.
+    acknowledged: BTreeMap<u64, (SignedDecision, DecisionRecord)>,
+    /// Describes a decision that has had two results (R5).
+    pub(crate) replay_violation: Option<String>,
+    /// The replays that replicas answered as pruned.
+    pub(crate) pruned_replay_count: u64,
     /// The acknowledged version of the configuration.
     configuration_version: u64,
     /// The latest answer of each replica to a query for all robots.
@@ -87,6 +97,9 @@ impl OperatorProcess {
             decision_count: 0,
             last_outcomes: Vec::new(),
             records: BTreeMap::new(),
+            acknowledged: BTreeMap::new(),
+            replay_violation: None,
+            pruned_replay_count: 0,
             configuration_version: 0,
             robot_records: BTreeMap::new(),
             next_retry_time: MonotonicTime::ZERO,
@@ -113,6 +126,14 @@ impl OperatorProcess {
     /// Queues `operation`, which the next timeout sends.
     pub(crate) fn submit_operation(&mut self, now: WallTime, operation: Operation) {
         self.decision_count += 1;
+        if let Operation::Replay(index) = operation {
+            let decisions = self.acknowledged.values().map(|(signed, _)| signed);
+            let signed = decisions
+                .cycle()
+                .nth(index)
+                .expect("the enrolment is acknowledged");
+            return self.queue_decision(signed.clone());
+        }
         let command = self.create_command(&operation);
         let decision = self.create_decision(now, &self.key, self.decision_count, command);
         if let Operation::ChangeRobot(robot, action) = operation {
@@ -214,6 +235,13 @@ impl OperatorProcess {
                     robot_id: to_robot_id(*robot),
                     action: convert_action(action, version, self.find_site(*robot)),
                 }]);
+            }
+            Operation::Replay(_) => unreachable!("a replay signs no command"),
+            Operation::PruneLog => {
+                let last = self.acknowledged.values().next_back();
+                ConfigurationChange::PruneLog(
+                    (&last.expect("the enrolment is acknowledged").1).into(),
+                )
             }
             Operation::RotateKeys => ConfigurationChange::RotateAttestationKeys,
             Operation::ChangeSuite(suite) => ConfigurationChange::ChangeSuite(*suite),
@@ -360,9 +388,25 @@ impl OperatorProcess {
             return;
         };
         pending.submission = None;
+        let sequence = match &result {
+            SubmissionResult::Acknowledged(acknowledgement) => acknowledgement.record.sequence,
+            SubmissionResult::Pruned(sequence) => *sequence,
+            _ => return,
+        };
+        let mut earlier = self.acknowledged.iter();
+        let earlier = earlier.find(|(_, (signed, _))| *signed == pending.signed);
+        if let Some((first_sequence, _)) = earlier.filter(|(first, _)| **first != sequence) {
+            self.replay_violation = Some(format!(
+                "decision {first_sequence} applied again at {sequence}"
+            ));
+        }
         let SubmissionResult::Acknowledged(acknowledgement) = result else {
+            self.pruned_replay_count += u64::from(earlier.is_some());
+            self.pending.remove(&id);
             return;
         };
+        let decision = (pending.signed.clone(), acknowledgement.record.clone());
+        self.acknowledged.insert(sequence, decision);
         let outcome = &acknowledgement.record.outcomes[0];
         tracing::info!(id, ?outcome, "decision acknowledged");
         if let (Command::Configure { .. }, Outcome::Applied { version, .. }) =

@@ -70,6 +70,8 @@ impl Setup {
         let options = ReplicaOptions {
             schedule: AttestationSchedule::new(ATTESTATION_INTERVAL_MS, self.chain_duration_ms),
             retained_block_count: self.retained_block_count,
+            // Replicas then delete a pruned log at different times, and during the faults.
+            pruning_delay: std::time::Duration::from_millis(500) * u32::from(index),
             ..ReplicaOptions::new(ReplicaId(id), identity_key, CLUSTER.bundle.clone(), [0; 32])
         };
         let genesis = Self::create_genesis();

@@ -28,6 +28,8 @@ pub struct RunReport {
     pub decision_count: u64,
     /// The acknowledged revocations.
     pub revocation_count: u64,
+    /// The pruned decisions that were submitted again.
+    pub pruned_replay_count: u64,
     /// The completed changes of epoch.
     pub epoch_change_count: u64,
     /// The feed connections that gateways closed for exceeding a budget.
@@ -116,6 +118,9 @@ impl Simulation {
                 report.violation_count
             );
         }
+        if let Some(violation) = &self.operator.replay_violation {
+            bail!("safety: {violation}");
+        }
         liveness?;
         let summary = report.summarize(&Filter::default());
         Ok(RunReport {
@@ -123,6 +128,7 @@ impl Simulation {
             step_count: self.step_count,
             decision_count: self.operator.decision_count,
             revocation_count: summary.revocation_count,
+            pruned_replay_count: self.operator.pruned_replay_count,
             epoch_change_count: self.operator.bundle.epoch.0.into(),
             suspension_count: self.suspension_count,
             lease_count: history.lease_count,

@@ -76,10 +76,10 @@ impl Client {
             .filter_map(|(cluster_id, sequence)| Some(sequence.min(*ends.get(&cluster_id)?)))
             .max()
             .ok_or(create_error(ArchiveError::UnrelatedBackup))?;
-        if common_sequence < backup.get_start_sequence() {
+        if common_sequence < backup.get_origin_sequence() {
             let error = ArchiveError::DifferenceWithoutLog(
                 common_sequence + 1,
-                backup.get_start_sequence(),
+                backup.get_origin_sequence(),
             );
             return Err(create_error(error));
         }

@@ -1,7 +1,7 @@
 //! Exports the log or the state of a running cluster.
 
 use qlease_core::{EpochChange, TrustBundle};
-use qlease_registry::{LogHead, LogOrigin, Query, QueryResult};
+use qlease_registry::{ArchiveEnd, LogHead, LogOrigin, Query, QueryResult, StoredDecision};
 
 use super::format::{Checkpoint, Start};
 use super::reader::PartReader;
@@ -23,6 +23,11 @@ impl Client {
     ) -> Result<ExportedPart, ArchiveError> {
         let (start, origin) = match options.read_previous_end()? {
             Some(start) => (self.check_previous_end(start).await?, None),
+            None if let Some(end) = self.get_lineage().await?.pruned => {
+                let mut bundles = self.list_trust_bundles(end.epoch).await?;
+                let bundle = bundles.pop().ok_or(ClientError::UnexpectedResult)?;
+                (Start::After(end.head, bundle), None)
+            }
             None => {
                 let (origin, bundle) = (self.fetch_origin().await?, self.get_first_bundle().await?);
                 (Start::new(&origin, &bundle), Some(origin))
@@ -53,7 +58,7 @@ impl Client {
         let mut writer =
             PartWriter::create(options, start, origin, &epoch_changes, head, checkpoint)?;
         let mut log = LogReader::new(self, previous_head.sequence + 1, head.sequence);
-        while let Some(entries) = log.read_page().await? {
+        while let Some(entries) = log.read_next_page().await? {
             for entry in entries {
                 on_progress(
                     entry.record.sequence - previous_head.sequence,
@@ -110,17 +115,30 @@ impl Client {
     /// A restored cluster has the decisions of its source too, but its signatures cannot continue them.
     async fn check_previous_end(&self, start: Start) -> Result<Start, ArchiveError> {
         let head = start.compute_head();
-        if start.get_bundle().cluster != self.get_trust_bundle().cluster
-            || self
-                .find_decision(head.decision_digest)
-                .await?
-                .as_ref()
-                .map(LogHead::from)
-                != Some(head)
-        {
+        if start.get_bundle().cluster != self.get_trust_bundle().cluster {
             return Err(ArchiveError::UnrelatedPart);
         }
+        self.find_archive_end(head).await?;
         Ok(start)
+    }
+
+    /// Fails unless the log has `head`, or starts directly after it.
+    pub(super) async fn find_archive_end(&self, head: LogHead) -> Result<ArchiveEnd, ArchiveError> {
+        let end = match self.find_stored_decision(head.decision_digest).await? {
+            Some(StoredDecision::Record(record)) => Some(ArchiveEnd::from(&record)),
+            Some(StoredDecision::Pruned(_)) => self.get_lineage().await?.pruned,
+            None => None,
+        };
+        match end {
+            Some(end) if end.head == head => Ok(end),
+            Some(end) if end.head.decision_digest != head.decision_digest => {
+                Err(ArchiveError::PrunedSuccessor {
+                    first_sequence: head.sequence + 1,
+                    last_sequence: end.head.sequence,
+                })
+            }
+            _ => Err(ArchiveError::UnrelatedPart),
+        }
     }
 
     async fn fetch_origin(&self) -> Result<LogOrigin, ClientError> {

@@ -3,7 +3,7 @@
 //! A commit certificate proves what the backup holds. Only counting shows that nothing follows: an
 //! acknowledged decision is on the disks of a quorum, except those of faulty replicas (R2).
 
-use std::cmp::Reverse;
+use std::cmp::{Reverse, min_by_key};
 use std::collections::BTreeSet;
 use std::iter::once;
 
@@ -14,15 +14,17 @@ use serde::Serialize;
 
 use super::final_block::{FinalBlock, list_decisions, verify_certificate};
 use super::format::{Checkpoint, Start};
-use super::replay::{Replay, check_checkpoint_epoch};
+use super::replay::{Replay, check_checkpoint_epoch, replay_archive};
 use super::writer::PartWriter;
-use super::{ArchiveError, ExportOptions, ExportedPart, list_log_ends};
+use super::{ArchiveError, ExportOptions, ExportedPart, PartError, list_log_ends};
 
 /// The unverified content of a data directory.
 #[allow(missing_debug_implementations, reason = "it holds a closure")]
 pub struct SurvivingLog {
     /// The state from which the log replays.
     pub origin: LogOrigin,
+    /// The last pruned decision, up to which the directory has no entry.
+    pub pruned_head: Option<LogHead>,
     /// The bundle of the cluster's first epoch.
     pub first_bundle: TrustBundle,
     /// The certified epoch changes, oldest first.
@@ -103,7 +105,7 @@ pub fn create_offline_backup(
         // A directory with a damaged log can still prove that a later block was committed.
         let fault_count = count_tolerated_faults(&candidates[rank..], &mut reports)
             .filter(|_| source.get_position() == candidates[0].get_position());
-        match source.write_part(&candidates, previous_end.clone(), options) {
+        match source.write_part(&candidates, previous_end.clone(), trusted_bundle, options) {
             Ok(part) => backup.part = Some(part),
             Err(error @ ArchiveError::Io(_)) => return Err(error),
             Err(error) => {
@@ -175,8 +177,32 @@ impl SurvivingLog {
         once(&self.first_bundle).chain(self.epoch_changes.iter().map(|change| &change.next_bundle))
     }
 
+    fn compute_start_head(&self) -> LogHead {
+        (self.pruned_head).unwrap_or_else(|| self.origin.compute_head())
+    }
+
     fn load_entry(&self, sequence: u64) -> Result<LogEntry, ArchiveError> {
         (self.read_entry)(sequence).map_err(ArchiveError::UnreadableLog)
+    }
+}
+
+impl ExportOptions {
+    /// Replays the parts that hold a log up to `pruned_sequence`.
+    fn replay_previous_parts(
+        &self,
+        bundle: &TrustBundle,
+        pruned_sequence: u64,
+    ) -> Result<Replay, ArchiveError> {
+        let result = replay_archive(&self.previous_files, bundle, false, &mut |_| Ok(()));
+        result.map_err(|PartError { index, cause }| match cause {
+            ArchiveError::MissingPart { .. } if index == 0 => {
+                ArchiveError::PrunedDirectory(pruned_sequence)
+            }
+            cause => ArchiveError::PreviousPart {
+                path: self.previous_files[index].clone(),
+                cause: cause.into(),
+            },
+        })
     }
 }
 
@@ -238,7 +264,8 @@ impl Candidate {
     /// Returns whether the last block is the first after a restore, which counts as a block with a zero digest.
     fn follows_restore(&self) -> bool {
         let height = self.block.block.height;
-        let sequences = (1..=self.log.head.sequence).rev();
+        let first_sequence = self.log.compute_start_head().sequence + 1;
+        let sequences = (first_sequence..=self.log.head.sequence).rev();
         let mut entries = sequences.map_while(|sequence| self.log.load_entry(sequence).ok());
         entries
             .find(|entry| entry.record.height < height)
@@ -251,6 +278,7 @@ impl Candidate {
         &self,
         candidates: &[Self],
         previous_end: Option<Start>,
+        trusted_bundle: &TrustBundle,
         options: &ExportOptions,
     ) -> Result<ExportedPart, ArchiveError> {
         let log = &self.log;
@@ -267,21 +295,32 @@ impl Candidate {
             .iter_bundles()
             .position(|bundle| bundle == start.get_bundle())
             .ok_or(ArchiveError::UnrelatedPart)?;
-        let (block, mut replay) = (
-            self.create_final_block(candidates)?,
-            Replay::new(&log.origin, &log.first_bundle, false)?,
-        );
+        let block = self.create_final_block(candidates)?;
+        let mut replay = match log.pruned_head {
+            None => Replay::new(&log.origin, &log.first_bundle, false)?,
+            Some(head) if previous_head.sequence < head.sequence => {
+                return Err(ArchiveError::PrunedDirectory(head.sequence));
+            }
+            // The last block authenticates parts that end before the epoch of `trusted_bundle`.
+            Some(head) => {
+                let bundle = min_by_key(trusted_bundle, start.get_bundle(), |bundle| bundle.epoch);
+                options.replay_previous_parts(bundle, head.sequence)?
+            }
+        };
         replay.track_decisions(&block);
         // The previous part can already hold the block's entries, so the whole log is checked here.
-        let entries =
-            (log.origin.compute_head().sequence + 1..=log.head.sequence).map(|sequence| {
-                let entry = log.load_entry(sequence)?;
-                // The quorum vouches for the signatures that the backup omits, so they are not verified.
-                let needs_signatures = entry.find_signature_hash().is_none();
-                entry.verify_hashes()?;
-                Ok((entry, needs_signatures))
-            });
-        replay.add_entries(entries, Some(block.clone()), &mut |_| Ok(()))?;
+        let first_sequence = replay.get_head().sequence + 1;
+        let entries = (first_sequence..=log.head.sequence).map(|sequence| {
+            let entry = log.load_entry(sequence)?;
+            // The quorum vouches for the signatures that the backup omits, so they are not verified.
+            let needs_signatures = entry.find_signature_hash().is_none();
+            entry.verify_hashes()?;
+            Ok((entry, needs_signatures))
+        });
+        // The previous parts of a pruned log have been verified with their own checkpoint.
+        if log.pruned_head.is_none() || decision_count > 0 {
+            replay.add_entries(entries, Some(block.clone()), &mut |_| Ok(()))?;
+        }
         let archive = replay.into_archive()?;
         if archive.registry.log_head() != log.head {
             return Err(ArchiveError::CheckpointMismatch);
@@ -318,15 +357,24 @@ impl Candidate {
         if self.index == source.index {
             return Ok(());
         }
-        let mut head = source.log.origin.compute_head();
-        let start_sequence = head.sequence;
+        let (mut head, source_start) = (
+            self.log.compute_start_head(),
+            source.log.compute_start_head(),
+        );
+        if self.log.head.sequence < source_start.sequence {
+            return Err(ArchiveError::UnreadableLog(format!(
+                "it ends before decision {}, up to which the longest log is pruned",
+                source_start.sequence
+            )));
+        }
         while head.sequence < self.log.head.sequence {
             let entry = self.log.load_entry(head.sequence + 1)?;
             entry.verify_successor(&head)?;
             head = LogHead::from(&entry.record);
         }
         if head.sequence > source.log.head.sequence
-            || head.sequence > start_sequence
+            || head.sequence == source_start.sequence && head != source_start
+            || head.sequence > source_start.sequence
                 && LogHead::from(&source.log.load_entry(head.sequence)?.record) != head
         {
             return Err(ArchiveError::CheckpointMismatch);

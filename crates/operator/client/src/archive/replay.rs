@@ -127,8 +127,13 @@ pub(super) fn replay_archive(
         let replay = replay.as_mut().ok_or(ArchiveError::UnrelatedPart)?;
         match &part.header.checkpoint {
             Checkpoint::Unchanged => {}
-            Checkpoint::Receipts(_) | Checkpoint::State(_) => {
-                checkpoint_epoch = part.newest_bundle.epoch
+            Checkpoint::Receipts(_) => checkpoint_epoch = part.newest_bundle.epoch,
+            // No later signature covers a state, because the log hash does not.
+            Checkpoint::State(_) => {
+                checkpoint_epoch = part.newest_bundle.epoch;
+                if part.newest_bundle.cluster == trusted_bundle.cluster {
+                    check_checkpoint_epoch(checkpoint_epoch, trusted_bundle)?;
+                }
             }
             Checkpoint::Block(block) => {
                 checkpoint_epoch = block.epoch;
@@ -194,6 +199,10 @@ impl Replay {
             is_origin_authentic: matches!(origin, LogOrigin::Genesis(_)),
             is_logged: HashMap::new(),
         })
+    }
+
+    pub(super) fn get_head(&self) -> LogHead {
+        self.verifier.get_head()
     }
 
     /// Call this for every final block before adding the first entry.
@@ -300,7 +309,7 @@ fn visit_parts(
     })
 }
 
-fn check_continuity(
+pub(super) fn check_continuity(
     previous_end: Option<&(LogHead, TrustBundle)>,
     start: &Start,
 ) -> Result<(), ArchiveError> {

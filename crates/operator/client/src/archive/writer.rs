@@ -21,7 +21,7 @@ pub(super) struct PartWriter {
 impl ExportOptions {
     /// Returns where an incremental part starts.
     pub(super) fn read_previous_end(&self) -> Result<Option<Start>, ArchiveError> {
-        let Some(path) = &self.previous_file else {
+        let Some(path) = self.previous_files.last() else {
             return Ok(None);
         };
         // The file could be an earlier part, whose decisions the new one lacks.

@@ -46,7 +46,7 @@ impl Client {
         for index in indexes {
             let digest = change.decisions[index].compute_digest();
             change.states[index].is_held = false;
-            if client.find_decision(digest).await?.is_some() {
+            if client.find_stored_decision(digest).await?.is_some() {
                 continue;
             }
             let withheld_indexes = client.find_withheld_entries(change, index).await?;

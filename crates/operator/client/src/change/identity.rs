@@ -9,7 +9,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::{Digest, WallTime};
 use qlease_registry::{
     Decision, DecisionDigest, LogEntry, LogFilter, LogSearch, Query, QueryResult, Revocations,
-    split_reason,
+    StoredDecision, split_reason,
 };
 
 use crate::read::read_result;
@@ -61,8 +61,12 @@ impl Client {
         &self,
         digest: DecisionDigest,
     ) -> Result<Option<LogEntry>, ClientError> {
-        if let Some(record) = self.find_decision(digest).await? {
-            return self.find_log_entry(record.sequence).await;
+        match self.find_stored_decision(digest).await? {
+            Some(StoredDecision::Record(record)) => {
+                return self.find_log_entry(record.sequence).await;
+            }
+            Some(StoredDecision::Pruned(_)) => return Ok(None),
+            None => {}
         }
         let mut reads = FuturesUnordered::new();
         for cell in self.iter_other_cells() {

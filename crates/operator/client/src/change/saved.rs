@@ -175,7 +175,7 @@ impl Client {
                 continue;
             }
             let digest = signed.compute_digest();
-            let result = client.find_decision(digest).await;
+            let result = client.find_stored_decision(digest).await;
             if matches!(result, Ok(Some(_))) {
                 continue;
             }

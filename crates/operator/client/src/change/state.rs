@@ -76,6 +76,8 @@ pub(super) enum AttemptResult {
     NotSent,
     Unknown,
     Refused,
+    /// It is committed, and only archives have its outcomes.
+    Pruned,
     Acknowledged {
         sequence: u64,
         outcomes: Vec<Outcome>,
@@ -353,6 +355,10 @@ impl SignedChange {
                 .iter()
                 .all(|state| matches!(state.result, AttemptResult::Refused)),
         );
+        let is_pruned = |state: &DecisionAttempts| matches!(state.result, AttemptResult::Pruned);
+        if !self.has_pending_decision() && self.states.iter().any(is_pruned) {
+            report.state = ChangeState::Unverifiable;
+        }
         if !self.has_pending_decision() && self.states.iter().any(|state| state.is_discarded) {
             report.state = ChangeState::Discarded;
         }
@@ -407,6 +413,7 @@ impl DecisionAttempts {
             },
             Err(ClientError::OutcomeUnknown { .. }) => AttemptResult::Unknown,
             Err(ClientError::NotSent { .. } | ClientError::NotSubmitted) => return,
+            Err(ClientError::DecisionPruned { .. }) => AttemptResult::Pruned,
             Err(_) => AttemptResult::Refused,
         };
     }
@@ -414,7 +421,7 @@ impl DecisionAttempts {
     fn get_entry_result(&self, index: usize) -> EntryResult {
         match &self.result {
             AttemptResult::NotSent => EntryResult::NotSent,
-            AttemptResult::Unknown => EntryResult::Unknown,
+            AttemptResult::Unknown | AttemptResult::Pruned => EntryResult::Unknown,
             AttemptResult::Refused => EntryResult::Rejected {
                 error: self.error.clone().unwrap_or_default(),
             },

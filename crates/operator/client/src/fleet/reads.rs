@@ -130,7 +130,7 @@ impl Fleet {
             }
         }
         let mut found = self
-            .find_in_cells(|cell| cell.find_decision(digest))
+            .find_in_cells(|cell| cell.find_stored_decision(digest))
             .await?;
         Ok((found.values.pop()).map_or_else(|| self.cells[0].clone(), |(cell, _)| cell))
     }

@@ -364,7 +364,11 @@ impl Client {
     /// Waits until no robot grants the trust that the decision at `sequence` removed (P3). It uses only
     /// the monotonic clock, because cells have no common time.
     async fn wait_until_effective(&self, sequence: u64) -> Result<(), ClientError> {
-        let digest = self.read_log_entry(sequence).await?.record.digest;
+        let digest = match self.find_log_entry(sequence).await? {
+            Some(entry) => entry.record.digest,
+            // The entry is pruned. The receipts of a later decision follow the end of its old headers too (R2).
+            None => self.get_log_head().await?.decision_digest,
+        };
         self.get_acknowledgement(digest).await?;
         tokio::time::sleep(self.get_trust_bundle().timing.get_revocation_bound()).await;
         Ok(())

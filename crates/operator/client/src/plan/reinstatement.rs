@@ -56,10 +56,13 @@ impl Client {
         for ((robot_id, record), revocations) in robots.into_iter().zip(robot_revocations) {
             let (lifted, others): (Vec<&Revocation>, Vec<_>) =
                 revocations.recorded.iter().partition(is_lifted);
-            let names: Vec<_> = others
+            let mut names: Vec<_> = others
                 .iter()
                 .map(|other| format!("decision {}", other.digest))
                 .collect();
+            if revocations.has_unrecorded {
+                names.push("pruned decisions, which only --all-revocations lifts".into());
+            }
             if names.is_empty() {
                 reinstated_robots.push((robot_id, record));
                 continue;
@@ -109,7 +112,7 @@ impl Client {
         let reads = stream::iter(newest).map(
             |(Revocation { sequence, digest }, robot_count)| async move {
                 let mut entry = self.find_log_entry(sequence).await?;
-                let mut reason = format!("decision {sequence} precedes this cluster's log");
+                let mut reason = format!("decision {digest:.16} precedes this cluster's log, which cannot show whether its change had further decisions");
                 // The robot has brought the revocation from another cell.
                 if entry
                     .as_ref()

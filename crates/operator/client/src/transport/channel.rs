@@ -228,6 +228,7 @@ fn describe_response(response: &Response) -> String {
         Response::Committed(_) => "committed without a receipt".into(),
         Response::Receipt(_) | Response::ReceiptBatch(_) => "sent a receipt".into(),
         Response::Rejected(rejection) => format!("rejected ({rejection})"),
+        Response::Pruned(_) => "has pruned the decision".into(),
         Response::UnknownDecision => "has not applied the decision".into(),
         Response::Answer(answer) => format!(
             "answered at height {} of epoch {}",

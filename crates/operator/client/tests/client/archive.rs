@@ -10,14 +10,14 @@ use tempfile::{TempDir, tempdir};
 use crate::mock_cluster::*;
 
 /// Writes the part that follows `parts`.
-async fn export_part(
+pub(crate) async fn export_part(
     cluster: &MockCluster,
     directory: &TempDir,
     parts: &[PathBuf],
 ) -> Result<PathBuf, ArchiveError> {
     let options = ExportOptions {
         output_file: directory.path().join(parts.len().to_string()),
-        previous_file: parts.last().cloned(),
+        previous_files: parts.into(),
         keeps_signatures: false,
     };
     cluster.client.export_archive(&options, |_, _| ()).await?;
@@ -62,6 +62,27 @@ async fn an_archive_verifies_against_the_bundle_of_each_of_its_epochs_only() {
         let error = verify_archive(&parts, &TestCluster::new(2).bundle).unwrap_err();
         assert!(matches!(error.cause, ArchiveError::UnrelatedTrustBundle(_)));
     }
+}
+
+#[tokio::test]
+async fn later_parts_do_not_authenticate_a_state_of_an_earlier_epoch() {
+    let (cluster, directory) = (MockCluster::start().await, tempdir().unwrap());
+    cluster.enrol_robot("a").await;
+    let options = ExportOptions {
+        output_file: directory.path().join("state"),
+        ..ExportOptions::default()
+    };
+    cluster.client.export_state(&options).await.unwrap();
+    cluster.rotate_keys().await;
+    let mut parts = vec![options.output_file];
+    parts.push(export_part(&cluster, &directory, &parts).await.unwrap());
+    verify_archive(&parts, &cluster.options.trust_bundle).unwrap();
+    // Anybody can make up the keys of epoch 0, and close that epoch with the true bundle of epoch 1.
+    let error = verify_archive(&parts, &cluster.client.get_trust_bundle()).unwrap_err();
+    assert!(matches!(
+        error.cause,
+        ArchiveError::UntrustedCheckpoint { .. }
+    ));
 }
 
 #[tokio::test]
@@ -148,7 +169,7 @@ async fn only_a_backup_under_rules_version_3_omits_signatures() {
         );
         let options = ExportOptions {
             output_file: directory.path().join("archive"),
-            previous_file: None,
+            previous_files: Vec::new(),
             keeps_signatures,
         };
         let measure_archive = async || {

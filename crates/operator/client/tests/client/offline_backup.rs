@@ -61,6 +61,7 @@ fn create_directory(log: &TestLog, replica_index: usize) -> SurvivingLog {
                 .identity_key
                 .compute_fingerprint(),
         ),
+        pruned_head: log.registry.get_lineage().pruned.map(|end| end.head),
         first_bundle: genesis.trust_bundle.clone(),
         origin: LogOrigin::Genesis(genesis),
         epoch_changes: Vec::new(),

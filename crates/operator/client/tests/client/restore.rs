@@ -69,7 +69,7 @@ impl Backup {
     fn add_file(&mut self) -> ExportOptions {
         let options = ExportOptions {
             output_file: self.directory.path().join(self.parts.len().to_string()),
-            previous_file: self.parts.last().cloned(),
+            previous_files: self.parts.clone(),
             keeps_signatures: false,
         };
         self.parts.push(options.output_file.clone());
@@ -510,6 +510,7 @@ async fn the_first_block_of_a_restored_cluster_proves_its_log_and_no_other_base_
         let records = target.lock_state().records.clone();
         let log = SurvivingLog {
             origin,
+            pruned_head: None,
             first_bundle: keys.bundle.clone(),
             epoch_changes: Vec::new(),
             last_blocks: vec![block.clone()],
@@ -547,7 +548,7 @@ async fn an_export_accepts_an_entry_without_signatures_only_if_it_is_inherited()
     let directory = tempfile::tempdir().unwrap();
     let options = ExportOptions {
         output_file: directory.path().join("archive"),
-        previous_file: None,
+        previous_files: Vec::new(),
         keeps_signatures: true,
     };
     let part = target

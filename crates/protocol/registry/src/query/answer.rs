@@ -13,8 +13,8 @@ use crate::limits::{
 use crate::records::compute_encoded_size;
 use crate::{
     Outcome, Query, QueryAnswer, QueryResult, RecordSource, Registry, Rejection, Response,
-    RobotEvent, RobotFilter, RobotPage, RulesVersion, StorageError, find_decision_record,
-    find_log_entry,
+    RobotEvent, RobotFilter, RobotPage, RulesVersion, StorageError, StoredDecision, find_log_entry,
+    find_stored_decision,
 };
 
 impl Registry {
@@ -92,7 +92,13 @@ impl Registry {
                 Some(QueryResult::RulesVersion(RulesVersion::LATEST))
             }
             Query::Decision(digest) => {
-                Some(QueryResult::Decision(find_decision_record(source, digest)?))
+                let stored = find_stored_decision(source, digest)?
+                    .map(|stored| stored.omit_pruned_result(self.get_pruned_sequence()));
+                Some(match stored {
+                    Some(StoredDecision::Pruned(sequence)) => QueryResult::PrunedDecision(sequence),
+                    Some(StoredDecision::Record(record)) => QueryResult::Decision(Some(record)),
+                    None => QueryResult::Decision(None),
+                })
             }
             Query::LogMatches(search) => match search.filter.validate() {
                 Ok(()) => search
@@ -100,6 +106,9 @@ impl Registry {
                     .map(QueryResult::LogMatches),
                 Err(error) => return Ok(Response::Rejected(Rejection::Invalid(error.to_string()))),
             },
+            Query::BaseRobots(cursor) => Some(QueryResult::BaseRobots(
+                self.list_base_robots(cursor.as_ref(), source)?,
+            )),
             Query::Lineage => Some(QueryResult::Lineage(self.lineage.clone())),
             Query::BasePage(index) => Some(QueryResult::BasePage(read_base_page(source, *index)?)),
             Query::LogHead => Some(QueryResult::LogHead(self.log_head)),
@@ -294,7 +303,7 @@ fn collect_response<T: borsh::BorshSerialize>(items: impl Iterator<Item = T>) ->
     }))
 }
 
-pub(super) fn create_range_after<T>(cursor: Option<&T>) -> (Bound<&T>, Bound<&T>) {
+pub(crate) fn create_range_after<T>(cursor: Option<&T>) -> (Bound<&T>, Bound<&T>) {
     (
         cursor.map_or(Bound::Unbounded, Bound::Excluded),
         Bound::Unbounded,

@@ -12,6 +12,7 @@ mod itineraries;
 mod join_tokens;
 mod ordering;
 mod properties;
+mod pruning;
 mod queries;
 mod receipts;
 mod removals;

@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use qlease_client::archive::{
-    ArchiveError, ExportOptions, ExportedPart, PartError, VerifiedArchive, verify_archive,
+    Archive, ArchiveError, ExportOptions, ExportedPart, PartError, VerifiedArchive, verify_archive,
 };
 use qlease_client::format_time;
-use qlease_config::read_trust_bundle;
+use qlease_config::{CellName, read_trust_bundle};
 use qlease_core::TrustBundle;
 use serde_json::{Value, json};
 
@@ -24,9 +24,9 @@ pub struct ExportArguments {
     /// The file to write; {cell} stands for the name of each cell
     #[arg(long = "out", value_name = "FILE")]
     output_file: PathBuf,
-    /// Write only the decisions that follow those of this earlier file
-    #[arg(long = "after", value_name = "PREVIOUS")]
-    previous_file: Option<PathBuf>,
+    /// Write only the decisions that follow those of this earlier file, or of the last of several
+    #[arg(long = "after", value_name = "PREVIOUS", num_args = 1..)]
+    previous_files: Vec<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -39,11 +39,43 @@ pub struct ArchiveArguments {
     trust_bundle_file: Option<PathBuf>,
 }
 
+/// The archives from which a command reads in place of the cluster.
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// Read these verified files, oldest first; {cell} stands for the name of each cell
+    #[arg(long = "archive", value_name = "FILE", num_args = 1..)]
+    pub archive_files: Vec<PathBuf>,
+    /// A trust bundle of the cluster that wrote the files [default: that of --config]
+    #[arg(long = "trust-bundle", value_name = "FILE", requires = "archive_files")]
+    pub trust_bundle_file: Option<PathBuf>,
+}
+
+impl SourceArguments {
+    /// Lists the archive of each selected cell. It needs neither the operator's key nor a connection.
+    pub fn list_archives(&self, session: &SessionArguments) -> anyhow::Result<Vec<Archive>> {
+        let create_archive = |cell: Option<&CellName>, trust_bundle| Archive {
+            cell: cell.cloned(),
+            files: list_cell_files(&self.archive_files, cell),
+            trust_bundle,
+        };
+        if let Some(path) = &self.trust_bundle_file {
+            return Ok(vec![create_archive(None, read_trust_bundle(path)?)]);
+        }
+        let config = session.load_selected_cells()?;
+        check_placeholders(&self.archive_files, config.cells.len() > 1)?;
+        let archives = config.list_cells().map(|(name, cell)| {
+            let name = config.has_cell_tables.then_some(name);
+            Ok(create_archive(name, cell.read_trust_bundle()?))
+        });
+        archives.collect()
+    }
+}
+
 impl ExportArguments {
     pub fn into_options(self, keeps_signatures: bool) -> ExportOptions {
         ExportOptions {
             output_file: self.output_file,
-            previous_file: self.previous_file,
+            previous_files: self.previous_files,
             keeps_signatures,
         }
     }
@@ -84,31 +116,44 @@ pub async fn export_cells(
     session: &FleetSession,
     export: impl AsyncFn(&ExportOptions, &OperatorSession) -> anyhow::Result<Section>,
 ) -> anyhow::Result<()> {
-    let has_placeholder = |path: &PathBuf| {
-        path.to_str()
-            .is_some_and(|text| text.contains(CELL_PLACEHOLDER))
-    };
-    let mut paths = [&options.output_file]
-        .into_iter()
-        .chain(&options.previous_file);
-    if session.fleet.get_only_cell().is_err() && !paths.all(has_placeholder) {
-        let message =
-            "each cell needs its own file; put {cell} into the file names, or pass --cell";
-        return Err(CommandError::Usage(message.into()).into());
-    }
+    check_placeholders(
+        options.previous_files.iter().chain([&options.output_file]),
+        session.fleet.get_only_cell().is_err(),
+    )?;
     let export_cell = async |cell: &OperatorSession| {
-        let insert_name = |path: &PathBuf| match (path.to_str(), cell.client.get_cell_name()) {
-            (Some(text), Some(name)) => text.replace(CELL_PLACEHOLDER, name.as_str()).into(),
-            _ => path.clone(),
-        };
         let options = ExportOptions {
-            output_file: insert_name(&options.output_file),
-            previous_file: options.previous_file.as_ref().map(insert_name),
+            output_file: insert_cell_name(&options.output_file, cell.client.get_cell_name()),
+            previous_files: list_cell_files(&options.previous_files, cell.client.get_cell_name()),
             ..*options
         };
         export(&options, cell).await
     };
     session.print_outcome(session.create_sections(export_cell).await)
+}
+
+/// Fails if several cells are selected, and one of `paths` is the same for all.
+pub fn check_placeholders<'a>(
+    paths: impl IntoIterator<Item = &'a PathBuf>,
+    has_several_cells: bool,
+) -> Result<(), CommandError> {
+    let has_placeholder = |path: &PathBuf| path.to_string_lossy().contains(CELL_PLACEHOLDER);
+    if has_several_cells && !paths.into_iter().all(has_placeholder) {
+        let message =
+            "each cell needs its own file; put {cell} into the file names, or pass --cell";
+        return Err(CommandError::Usage(message.into()));
+    }
+    Ok(())
+}
+
+pub fn list_cell_files(paths: &[PathBuf], cell: Option<&CellName>) -> Vec<PathBuf> {
+    Vec::from_iter(paths.iter().map(|path| insert_cell_name(path, cell)))
+}
+
+fn insert_cell_name(path: &Path, cell: Option<&CellName>) -> PathBuf {
+    match (path.to_str(), cell) {
+        (Some(text), Some(name)) => text.replace(CELL_PLACEHOLDER, name.as_str()).into(),
+        _ => path.into(),
+    }
 }
 
 pub async fn export_archive(
@@ -151,7 +196,7 @@ pub fn describe_part(part: &ExportedPart) -> (Value, String) {
     summary["written_decision_count"] = part.decision_count.into();
     let earlier_count = part.head.sequence - part.decision_count;
     let start_sequence =
-        (part.archive.as_ref()).map_or(0, |archive| archive.registry.get_start_sequence());
+        (part.archive.as_ref()).map_or(0, |archive| archive.registry.get_origin_sequence());
     if earlier_count > start_sequence {
         let written_count = format_count(part.decision_count as usize, "decision");
         text = format!(
@@ -163,7 +208,7 @@ pub fn describe_part(part: &ExportedPart) -> (Value, String) {
 
 fn describe_archive(archive: &VerifiedArchive) -> (Value, String) {
     let VerifiedArchive { registry, summary } = archive;
-    let (head, start_sequence) = (registry.log_head(), registry.get_start_sequence());
+    let (head, start_sequence) = (registry.log_head(), registry.get_origin_sequence());
     let last_decision_at = summary.last_decision_time.map(format_time);
     let ends_at = summary.get_end_time().map(format_time);
     let values = json!({

@@ -1,23 +1,31 @@
 //! `qlease audit`.
 
-use qlease_client::inventory::write_audit_csv;
-use qlease_client::{AuditFilter, Client, DecisionResult, DecisionSummary};
+mod prune;
 
-use super::archive::{
-    ArchiveArguments, ExportArguments, export_archive, export_cells, print_archive,
+use qlease_client::inventory::write_audit_csv;
+use qlease_client::{
+    AuditFilter, Client, ClientError, DecisionResult, DecisionSummary, add_cell_prefix,
 };
-use super::fleet_session::FleetSession;
+
+use self::prune::PruneArguments;
+use super::archive::{
+    ArchiveArguments, ExportArguments, SourceArguments, export_archive, export_cells,
+    name_part_file, print_archive,
+};
+use super::fleet_session::format_cell_table;
 use super::session::SessionArguments;
-use crate::terminal::{format_count, write_output};
+use crate::terminal::{format_count, print_note, write_output};
 
 #[derive(clap::Subcommand)]
 pub enum AuditCommand {
     /// Show who decided what, when and why
     List(ListArguments),
-    /// Write the whole log, with its signatures and receipts, to a file that verifies offline
+    /// Write the stored log, with its signatures and receipts, to a file that verifies offline
     Export(ExportArguments),
     /// Verify an exported log against a trust bundle, without a connection
     Verify(ArchiveArguments),
+    /// Drop the decisions that an archive holds from the replicas' disks; needs the approval threshold
+    Prune(PruneArguments),
 }
 
 #[derive(clap::Args)]
@@ -51,13 +59,13 @@ pub struct ListArguments {
     /// Print CSV with one row for each entry, or with --robot for each of that robot's
     #[arg(long = "csv")]
     is_csv: bool,
+    #[command(flatten)]
+    source: SourceArguments,
 }
 
 pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> anyhow::Result<()> {
     match command {
-        AuditCommand::List(arguments) => {
-            list_decisions(&arguments, &session.connect_fleet()?).await
-        }
+        AuditCommand::List(arguments) => list_decisions(&arguments, session).await,
         AuditCommand::Export(arguments) => {
             export_cells(
                 &arguments.into_options(true),
@@ -66,13 +74,14 @@ pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> a
             )
             .await
         }
+        AuditCommand::Prune(arguments) => arguments.prune_logs(&session.connect_fleet()?).await,
         AuditCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
         }
     }
 }
 
-pub fn format_decisions(decisions: &[DecisionSummary], session: &FleetSession) -> String {
+pub fn format_decisions(decisions: &[DecisionSummary], has_cell_names: bool) -> String {
     let rows = decisions.iter().map(|decision| {
         let mut actions: Vec<_> = decision.entries.iter().map(|entry| entry.action).collect();
         actions.sort_unstable();
@@ -106,7 +115,8 @@ pub fn format_decisions(decisions: &[DecisionSummary], session: &FleetSession) -
         ];
         (decision.cell.clone(), row)
     });
-    session.format_table(
+    format_cell_table(
+        has_cell_names,
         [
             "SEQUENCE",
             "TIME",
@@ -121,7 +131,10 @@ pub fn format_decisions(decisions: &[DecisionSummary], session: &FleetSession) -
     )
 }
 
-async fn list_decisions(arguments: &ListArguments, session: &FleetSession) -> anyhow::Result<()> {
+async fn list_decisions(
+    arguments: &ListArguments,
+    session: &SessionArguments,
+) -> anyhow::Result<()> {
     let (first_sequence, limit) = arguments
         .first_sequence
         .map_or((1, arguments.limit), |first| (first, usize::MAX));
@@ -134,19 +147,55 @@ async fn list_decisions(arguments: &ListArguments, session: &FleetSession) -> an
     };
     let read_decisions = async |cell: &Client| {
         let mut search = (cell.search_decisions(&filter, first_sequence..=u64::MAX)).await?;
-        match arguments.is_csv {
-            true => search.read_matching_entries(limit).await,
-            false => search.read_matches(limit).await,
+        let decisions = match arguments.is_csv {
+            true => search.read_matching_entries(limit).await?,
+            false => search.read_matches(limit).await?,
+        };
+        if decisions.len() < limit
+            && let Some(sequence) = search.find_archived_sequence().await?
+        {
+            let warning = add_cell_prefix(cell.get_cell_name(), ClientError::LogPruned(sequence));
+            print_note(format_args!(
+                "warning: {warning}; search them with --archive"
+            ));
         }
+        Ok(decisions)
     };
-    let (lists, result) = (session.fleet.ask_cells(read_decisions).await).into_partial()?;
-    let mut decisions =
-        DecisionSummary::merge_lists(lists.into_iter().map(|(_, list)| list), limit);
+    let (mut lists, mut result) = (Vec::new(), Ok(()));
+    if arguments.source.archive_files.is_empty() {
+        let fleet = session.connect_fleet()?.fleet;
+        let cell_lists;
+        (cell_lists, result) = fleet.ask_cells(read_decisions).await.into_partial()?;
+        lists.extend(cell_lists.into_iter().map(|(_, list)| list));
+    } else {
+        for archive in arguments.source.list_archives(session)? {
+            let (mut list, start_sequence) =
+                (archive.search_decisions(&filter, first_sequence, limit))
+                    .map_err(|error| name_part_file(&archive.files, error))?;
+            if list.len() < limit && first_sequence <= start_sequence {
+                let warning = format!("the archive starts after decision {start_sequence}");
+                print_note(format_args!(
+                    "warning: {}",
+                    add_cell_prefix(archive.cell.as_ref(), warning)
+                ));
+            }
+            if let Some(robot) = arguments.robot.as_ref().filter(|_| arguments.is_csv) {
+                for decision in &mut list {
+                    (decision.entries)
+                        .retain(|entry| entry.target.eq_ignore_ascii_case(robot.trim()));
+                }
+            }
+            lists.push(list);
+        }
+    }
+    let mut decisions = DecisionSummary::merge_lists(lists, limit);
     decisions.reverse();
     if arguments.is_csv {
         write_output(|output| write_audit_csv(output, &decisions))?;
     } else {
-        (session.output).print_result(&decisions, || format_decisions(&decisions, session))?;
+        let has_cell_names = decisions.iter().any(|decision| decision.cell.is_some());
+        (session.output)
+            .print_result(&decisions, || format_decisions(&decisions, has_cell_names))?;
     }
     Ok(result?)
 }

@@ -28,7 +28,7 @@ pub enum BackupCommand {
         #[command(flatten)]
         offline: OfflineArguments,
         /// Write the current state instead of the decisions that led to it
-        #[arg(long, conflicts_with_all = ["previous_file", "data_directories"])]
+        #[arg(long, conflicts_with_all = ["previous_files", "data_directories"])]
         without_log: bool,
     },
     /// Verify a backup against a trust bundle, without a connection
@@ -60,11 +60,15 @@ pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> 
     }
 }
 
-/// Writes the state if no replica supplies an entry, unless that would replace a file with the log.
+/// Writes the state if the log is pruned or no replica supplies an entry, unless that would replace a
+/// file with the log.
 async fn create_backup(
     options: &ExportOptions,
     session: &OperatorSession,
 ) -> anyhow::Result<Section> {
+    if options.previous_files.is_empty() && session.client.get_lineage().await?.pruned.is_some() {
+        return export_state(options, session).await;
+    }
     let error = match export_archive(options, session).await {
         Ok(section) => return Ok(section),
         Err(error) => error,
@@ -73,7 +77,7 @@ async fn create_backup(
     else {
         return Err(error);
     };
-    if options.previous_file.is_some() || options.output_file.exists() {
+    if !options.previous_files.is_empty() || options.output_file.exists() {
         return Err(error.context("the log is incomplete; write a new file with --without-log"));
     }
     session.print_warnings(&[format!(

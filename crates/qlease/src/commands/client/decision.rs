@@ -125,6 +125,9 @@ fn format_status(status: &DecisionStatus, cell: &Client, session: &FleetSession)
     }
     match status.decision.as_slice() {
         [] => state,
-        decisions => format!("{state}\n{}", format_decisions(decisions, session)),
+        decisions => format!(
+            "{state}\n{}",
+            format_decisions(decisions, session.fleet.has_cell_names())
+        ),
     }
 }

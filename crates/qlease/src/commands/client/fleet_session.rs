@@ -66,17 +66,7 @@ impl FleetSession {
         cell_index: usize,
         rows: impl IntoIterator<Item = (Option<CellName>, [String; N])>,
     ) -> String {
-        let (mut header, has_names) = (Vec::from(header), self.fleet.has_cell_names());
-        header.splice(cell_index..cell_index, has_names.then_some("CELL"));
-        let rows = rows.into_iter().map(|(cell, row)| {
-            let mut row = Vec::from(row);
-            row.splice(
-                cell_index..cell_index,
-                has_names.then(|| format_optional(cell)),
-            );
-            row
-        });
-        format_rows(header, rows)
+        format_cell_table(self.fleet.has_cell_names(), header, cell_index, rows)
     }
 
     /// Prints the items that `read_items` gives for each cell as one table or JSON array.
@@ -214,4 +204,24 @@ impl FleetSession {
         let text = texts.join("\n").trim_end().into();
         (value.map(|value| (value, text)), join_errors(errors))
     }
+}
+
+/// Does [`FleetSession::format_table`] without a connection.
+pub fn format_cell_table<const N: usize>(
+    has_names: bool,
+    header: [&str; N],
+    cell_index: usize,
+    rows: impl IntoIterator<Item = (Option<CellName>, [String; N])>,
+) -> String {
+    let mut header = Vec::from(header);
+    header.splice(cell_index..cell_index, has_names.then_some("CELL"));
+    let rows = rows.into_iter().map(|(cell, row)| {
+        let mut row = Vec::from(row);
+        row.splice(
+            cell_index..cell_index,
+            has_names.then(|| format_optional(cell)),
+        );
+        row
+    });
+    format_rows(header, rows)
 }

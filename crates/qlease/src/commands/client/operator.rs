@@ -146,7 +146,8 @@ pub async fn print_removal_warnings(
     configuration: &Configuration,
     session: &OperatorSession,
 ) {
-    let warnings = list_token_warnings(&session.client, |author| keys.contains(author)).await;
+    let is_removed = |author: Option<&Digest>| author.is_none_or(|author| keys.contains(author));
+    let warnings = list_token_warnings(&session.client, is_removed).await;
     // The removal of a stolen key must not depend on this read.
     session.print_warnings(
         &warnings.unwrap_or_else(|error| vec![format!("cannot read the join tokens: {error}")]),

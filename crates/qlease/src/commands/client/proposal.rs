@@ -209,7 +209,7 @@ fn assign_cells(
         })?;
         ensure!(
             matches!(signed.decision.command, Command::Configure { .. }),
-            "proposal is not a change of operators, replicas or a site's settings"
+            "proposal is not a change of operators, replicas, a site's settings or the audit log"
         );
         Ok((cell.clone(), signed.clone()))
     };

@@ -101,7 +101,10 @@ fn check_replicas(health: &ClusterHealth, diagnosis: &mut Diagnosis) {
 
 async fn list_operator_warnings(client: &Client) -> anyhow::Result<Vec<String>> {
     let configuration = client.get_configuration().await?;
-    let is_removed = |fingerprint: &_| !configuration.operators.contains_key(fingerprint);
+    let is_removed = |author: Option<&_>| match author {
+        Some(fingerprint) => !configuration.operators.contains_key(fingerprint),
+        None => !configuration.removed_operator_keys.is_empty(),
+    };
     let mut warnings = list_token_warnings(client, is_removed).await?;
     warnings.extend(find_lockout_warning(&configuration));
     Ok(warnings)

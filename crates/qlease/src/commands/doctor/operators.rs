@@ -22,17 +22,24 @@ pub fn format_lockout_warning(
     })
 }
 
-/// Describes the usable join tokens of the operators whose key fingerprints `is_removed` selects.
+/// Describes the usable join tokens of the operators whose key fingerprints `is_removed` selects. It gets
+/// `None` for a token whose creation is pruned.
 pub async fn list_token_warnings(
     client: &Client,
-    is_removed: impl Fn(&Digest) -> bool,
+    is_removed: impl Fn(Option<&Digest>) -> bool,
 ) -> Result<Vec<String>, ClientError> {
     let tokens = client.list_token_authors().await?.into_iter();
-    let warnings = tokens.filter(|(_, fingerprint, _)| is_removed(fingerprint)).map(|(token, _, author)| {
-        format!(
-            "join token {0} of site {1} stays usable without its creator {author}; end it with `qlease robot join-token revoke --token {0}`",
+    let warnings = tokens.filter_map(|(token, author)| {
+        let condition = match author {
+            Some((fingerprint, name)) if is_removed(Some(&fingerprint)) => format!("without its creator {name}"),
+            Some(_) => return None,
+            None if is_removed(None) => "although its creator, whom only archives name, may be removed".into(),
+            None => return None,
+        };
+        Some(format!(
+            "join token {0} of site {1} stays usable {condition}; end it with `qlease robot join-token revoke --token {0}`",
             token.id, token.site
-        )
+        ))
     });
     Ok(warnings.collect())
 }

@@ -89,6 +89,7 @@ impl AuditVerifier {
         view: &dyn View,
         registry: &Registry,
     ) -> Result<Verdict, StorageError> {
+        (self.verified_head).take_if(|head| head.sequence <= registry.get_pruned_sequence());
         let head = self
             .verified_head
             .get_or_insert_with(|| registry.compute_start_head());

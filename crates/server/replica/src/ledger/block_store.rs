@@ -9,7 +9,7 @@ use qlease_consensus::{Block, CommittedBlock};
 use qlease_core::{Digest, Height, codec};
 use qlease_registry::{LogEntry, SignedDecision, encode_log_key};
 
-use super::records::decode_record;
+use super::records::{decode_log_key, decode_record};
 use crate::storage::{StorageError, Table, View, Write};
 
 /// A sync response ends with the block that reaches this size: about 140 small blocks.
@@ -103,12 +103,24 @@ pub(super) fn create_block_deletion(height: Height) -> Write {
 
 /// Returns the lowest height whose block is stored.
 pub(super) fn find_first_height(view: &dyn View) -> Result<Option<Height>, StorageError> {
-    let mut height = None;
-    view.scan(Table::Blocks, &[], &mut |key, _| {
-        height = key.try_into().ok().map(u64::from_be_bytes).map(Height);
-        ControlFlow::Break(())
-    })?;
-    Ok(height)
+    let key = view.find_first_key(Table::Blocks)?;
+    Ok(key.map(|key| Height(decode_log_key(&key))))
+}
+
+/// Reads the block at `height` with an empty payload, which needs no audit entry.
+pub(super) fn read_empty_block(
+    view: &dyn View,
+    height: Height,
+) -> Result<Option<CommittedBlock>, StorageError> {
+    let Some(value) = view.get(Table::Blocks, &encode_height(height))? else {
+        return Ok(None);
+    };
+    let mut committed = match value.strip_prefix(&[STORED_BLOCK_TAG]) {
+        Some(value) => decode_record::<StoredBlock>(value)?.committed,
+        None => decode_record(&value)?,
+    };
+    committed.block.payload.clear();
+    Ok(Some(committed))
 }
 
 /// Reads about 2 MiB of stored blocks, starting at the first from `first_height` on.

@@ -151,6 +151,7 @@ impl Ledger {
             self.load_log()?;
         }
         self.context.audit_verifier.handle_download_end();
+        self.pruner.handle_download_end();
         self.heartbeat_timer.request_heartbeat();
         Ok(())
     }

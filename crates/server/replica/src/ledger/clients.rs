@@ -8,7 +8,7 @@ use qlease_core::directory::DirectoryStatement;
 use qlease_core::itinerary::Departures;
 use qlease_registry::{
     Command, DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
-    VerifiedSignatures, check_retired_replica_keys, find_decision_record,
+    StoredDecision, VerifiedSignatures, check_retired_replica_keys, find_stored_decision,
 };
 
 use super::activation::check_activation;
@@ -264,20 +264,26 @@ impl RequestScope<'_> {
         requester: Requester,
         digest: &DecisionDigest,
     ) -> Result<bool, ReplicaError> {
-        if !self.phase.has_log() {
+        let Some(registry) = self.phase.get_registry() else {
             return Ok(false);
-        }
+        };
         if self.mempool.add_requester(digest, requester) {
             return Ok(true);
         }
-        let Some(record) = find_decision_record(
+        let Some(stored) = find_stored_decision(
             &RegistryRecords::new(self.context.storage.open_view()?),
             digest,
         )?
         else {
             return Ok(false);
         };
-        report_decision(self.context, requester, Arc::new(record));
+        match stored.omit_pruned_result(registry.get_pruned_sequence()) {
+            StoredDecision::Record(record) => {
+                report_decision(self.context, requester, record.into())
+            }
+            StoredDecision::Pruned(sequence) => (self.context.outbox)
+                .push_transmit(requester.create_response(Response::Pruned(sequence))),
+        }
         Ok(true)
     }
 

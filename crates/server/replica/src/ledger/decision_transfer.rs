@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qlease_core::{Height, MonotonicTime, ReplicaId};
-use qlease_registry::{DecisionDigest, SignedDecision, find_decision_record};
+use qlease_registry::{DecisionDigest, SignedDecision, find_stored_decision};
 
 use super::activation::check_activation;
 use super::backoff::PeerBackoffs;
@@ -162,6 +162,6 @@ pub(super) fn is_decision_known(
     digest: &DecisionDigest,
 ) -> Result<bool, ReplicaError> {
     Ok(mempool.get_decision(digest).is_some()
-        || find_decision_record(&RegistryRecords::new(context.storage.open_view()?), digest)?
+        || find_stored_decision(&RegistryRecords::new(context.storage.open_view()?), digest)?
             .is_some())
 }

@@ -41,6 +41,7 @@ mod phase;
 mod progress_record;
 mod proposal;
 mod proposal_transfer;
+mod pruner;
 mod reconfiguration;
 mod records;
 mod recovery;
@@ -82,6 +83,7 @@ use self::mempool::Mempool;
 use self::peers::Peers;
 use self::phase::Phase;
 use self::proposal_transfer::ProposalTransfer;
+use self::pruner::Pruner;
 use self::reconfiguration::Reconfiguration;
 use self::recovery::{Recovery, Stage};
 pub use self::restored_storage::RestoredStorage;
@@ -119,6 +121,7 @@ pub(crate) struct Ledger {
     block_sync: BlockSync,
     snapshot_server: SnapshotServer,
     snapshot_installer: SnapshotInstaller,
+    pruner: Pruner,
     clients: Clients,
     gateways: Gateways,
     heartbeat_timer: HeartbeatTimer,
@@ -160,6 +163,7 @@ impl Ledger {
             epoch_sync: EpochSync::default(),
             block_sync: BlockSync::default(),
             snapshot_server: SnapshotServer::default(),
+            pruner: Pruner::default(),
             clients: Clients::default(),
             gateways: Gateways::default(),
             heartbeat_timer: HeartbeatTimer::default(),
@@ -216,6 +220,9 @@ impl Ledger {
             None => self.advance_consensus(now)?,
         }
         self.advance_transfers(now)?;
+        if let Some(log) = self.phase.get_log_mut() {
+            (self.pruner).advance_pruning(&mut self.context, &mut log.state, &self.peers, now)?;
+        }
         if self.activity.is_active()
             && let Some(registry) = self.phase.get_registry()
         {
@@ -274,6 +281,7 @@ impl Ledger {
             log.and_then(|log| self.agreement.poll_timeout(log)),
             log.and(self.block_sync.poll_timeout()),
             log.and(self.snapshot_server.poll_timeout()),
+            log.and(self.pruner.poll_timeout()),
             self.snapshot_installer.poll_timeout(),
             self.context.search_index.poll_timeout(),
             self.can_verify_audit_log()

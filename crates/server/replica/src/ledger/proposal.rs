@@ -6,7 +6,7 @@ use std::time::Duration;
 use qlease_consensus::{Application, PayloadVerdict};
 use qlease_core::{Height, MonotonicTime, ReplicaId, WallTime, codec};
 use qlease_registry::{
-    DecisionDigest, KeyRegistration, Registry, RulesVersion, SignedDecision, find_decision_record,
+    DecisionDigest, KeyRegistration, Registry, RulesVersion, SignedDecision, find_stored_decision,
 };
 
 use super::block_space::{Demand, Priority};
@@ -272,7 +272,7 @@ impl PayloadSource<'_> {
         {
             return Ok(true);
         }
-        Ok(find_decision_record(records, digest)?.is_none()
+        Ok(find_stored_decision(records, digest)?.is_none()
             && self.registry.verify_decision(signed.clone(), None).is_ok())
     }
 }

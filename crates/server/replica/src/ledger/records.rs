@@ -30,6 +30,8 @@ pub(super) const STATE_CHUNKS: RecordKey = RecordKey(Table::Chain, b"download/ch
 pub(super) const AUDIT_CHUNKS: RecordKey = RecordKey(Table::Local, b"download/chunk/");
 /// Exists once the [`ProgressRecord`](super::progress_record::ProgressRecord) is durable.
 pub(super) const PROGRESS_RECORD_MARKER: RecordKey = RecordKey(Table::Local, b"progress");
+/// The last block that pruning has deleted, without its payload.
+pub(super) const LAST_PRUNED_BLOCK: RecordKey = RecordKey(Table::Local, b"pruned-block");
 /// The last sequence of the search index's newest segment.
 pub(super) const SEARCH_INDEX_END: RecordKey = RecordKey(Table::Local, b"search/1/end");
 
@@ -110,6 +112,11 @@ impl RecordKey {
 pub(super) fn decode_record<T: BorshDeserialize>(value: &[u8]) -> Result<T, StorageError> {
     codec::decode(value, usize::MAX)
         .map_err(|error| StorageError::Corrupt(format!("{}: {error}", std::any::type_name::<T>())))
+}
+
+/// Returns the sequence in a `key` of [`Table::Audit`], [`Table::Results`] or [`Table::PrunedDigests`].
+pub(super) fn decode_log_key(key: &[u8]) -> u64 {
+    key.try_into().map_or(u64::MAX, u64::from_be_bytes)
 }
 
 /// Does [`View::get`], and returns `None` for an unreadable audit entry.

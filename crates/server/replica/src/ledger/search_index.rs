@@ -166,6 +166,22 @@ impl RecordSource for IndexedRecords<'_> {
     }
 }
 
+/// Creates the deletions of the next segments that end at or before `pruned_sequence`.
+pub(super) fn create_segment_deletions(
+    view: &dyn View,
+    pruned_sequence: u64,
+) -> Result<Vec<Write>, StorageError> {
+    let (last_key, mut writes) = (encode_segment_key(pruned_sequence), Vec::new());
+    view.scan(Table::Local, SEGMENT_PREFIX, &mut |key, _| {
+        if *key > *last_key || writes.len() * SEGMENT_SIZE >= STEP_READ_SIZE {
+            return ControlFlow::Break(());
+        }
+        writes.push(Write::Delete(Table::Local, key.into()));
+        ControlFlow::Continue(())
+    })?;
+    Ok(writes)
+}
+
 fn encode_segment_key(last_sequence: u64) -> Vec<u8> {
     [SEGMENT_PREFIX, &encode_log_key(last_sequence)].concat()
 }

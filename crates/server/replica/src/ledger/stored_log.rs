@@ -8,7 +8,7 @@ use qlease_registry::{LogEntry, LogOrigin, Registry};
 
 use super::block_store::{read_blocks, read_log_entry};
 use super::progress_record::ProgressRecord;
-use super::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES, RegistryRecords};
+use super::records::{DISK_STATUS, DiskStatus, EPOCH_CHANGES, LAST_PRUNED_BLOCK, RegistryRecords};
 use super::state::State;
 use crate::ReplicaError;
 use crate::storage::{DiskStorage, Storage, StorageError, View};
@@ -81,18 +81,22 @@ impl StoredLog {
         Ok(changes.into_iter().map(|(_, change)| change).collect())
     }
 
-    /// Reads the last two blocks, oldest first. After a snapshot there can be fewer.
+    /// Reads the last two blocks, oldest first. After a snapshot there can be fewer. If the older one
+    /// is pruned, its payload is empty.
     pub fn read_last_blocks(&self) -> Result<Vec<CommittedBlock>, StorageError> {
         let mut blocks = Vec::new();
         let tip_height = self.state.tip.height.0;
         for height in (tip_height.saturating_sub(1)..=tip_height).map(Height) {
             let first = read_blocks(&*self.view, height)?.into_iter().next();
-            blocks.extend(first.filter(|committed| committed.block.height == height));
+            let mut candidates = first
+                .into_iter()
+                .chain(LAST_PRUNED_BLOCK.read_value(&*self.view)?);
+            blocks.extend(candidates.find(|committed| committed.block.height == height));
         }
         Ok(blocks)
     }
 
-    /// Reads the unverified entry with `sequence`, from 1 to that of the log's head.
+    /// Reads the unverified entry with `sequence`, from the log's start to that of the log's head.
     pub fn read_entry(&self, sequence: u64) -> Result<LogEntry, StorageError> {
         read_log_entry(&*self.view, sequence)
     }

@@ -1,7 +1,8 @@
 //! The segments that hold the values of [`Table::Audit`], each written once and never moved.
 //!
 //! The table itself holds a value's location. A commit syncs its values here before the commit log
-//! refers to them, so whatever follows the last commit's [`AuditPosition`] is unused.
+//! refers to them, so whatever follows the last commit's [`AuditPosition`] is unused. The oldest
+//! segments are removed once a durable checkpoint has no location in them.
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex, PoisonError};
@@ -56,13 +57,19 @@ pub(super) struct ResolvingView<V> {
 }
 
 impl AuditWriter {
-    /// Continues the log at `end`, the position of the last commit.
+    /// Continues the log at `end`, the position of the last commit, after which the view is `tables`.
     pub(super) fn open(
         directory: &dyn Directory,
+        tables: &dyn View,
         end: AuditPosition,
     ) -> Result<Self, StorageError> {
+        let mut first_index = end.segment_index;
+        tables.scan(Table::Audit, &[], &mut |_, stored| {
+            first_index = get_segment_index(stored);
+            ControlFlow::Break(())
+        })?;
         let indexes = AUDIT_SEGMENTS.list_indexes(directory)?;
-        AUDIT_SEGMENTS.check_presence(&indexes, 0..=end.segment_index)?;
+        AUDIT_SEGMENTS.check_presence(&indexes, first_index..=end.segment_index)?;
         let segment = AUDIT_SEGMENTS.open_segment(directory, end.segment_index)?;
         if segment.get_length()? < end.offset {
             return Err(segment.create_corruption_error("is truncated"));
@@ -139,6 +146,35 @@ impl AuditReader {
         }
     }
 
+    /// Closes the open segment, whose space its removal would otherwise not free.
+    fn close_segment(&self) {
+        *(self.last_segment.lock()).unwrap_or_else(PoisonError::into_inner) = None;
+    }
+
+    /// Removes the segments before the first that `checkpoint` uses. That must be durable, with the
+    /// audit log's `end`, so no later commit refers to them either.
+    pub(super) fn remove_unused_segments(
+        &self,
+        checkpoint: &dyn View,
+        end: AuditPosition,
+    ) -> Result<(), StorageError> {
+        let indexes = AUDIT_SEGMENTS.list_indexes(&*self.directory)?;
+        // A snapshot or a repair appends older entries after newer ones.
+        let mut first_used_index = end.segment_index;
+        checkpoint.scan(Table::Audit, &[], &mut |_, stored| {
+            first_used_index = first_used_index.min(get_segment_index(stored));
+            match indexes.first() < Some(&first_used_index) {
+                true => ControlFlow::Continue(()),
+                false => ControlFlow::Break(()),
+            }
+        })?;
+        for index in indexes.range(..first_used_index) {
+            AUDIT_SEGMENTS.remove_segment(&*self.directory, *index)?;
+        }
+        self.close_segment();
+        Ok(())
+    }
+
     fn resolve_value(&self, stored: &[u8]) -> Result<Vec<u8>, StorageError> {
         let Ok((LOCATION_TAG, position, length)) = borsh::from_slice::<Location>(stored) else {
             return Ok(stored.to_vec());
@@ -185,6 +221,10 @@ impl<V: View> View for ResolvingView<V> {
         self.tables.has_digest_prefix(prefix)
     }
 
+    fn find_first_key(&self, table: Table) -> Result<Option<Vec<u8>>, StorageError> {
+        self.tables.find_first_key(table)
+    }
+
     fn scan(
         &self,
         table: Table,
@@ -208,5 +248,13 @@ impl<V: View> View for ResolvingView<V> {
                 },
             )?;
         result
+    }
+}
+
+/// Returns the segment of the `stored` location, or 0 for an entry that is in the table itself.
+fn get_segment_index(stored: &[u8]) -> u32 {
+    match borsh::from_slice::<Location>(stored) {
+        Ok((LOCATION_TAG, position, _)) => position.segment_index,
+        _ => 0,
     }
 }

@@ -19,7 +19,7 @@ pub(super) const COMMIT_SEGMENTS: SegmentSeries = SegmentSeries("commits-");
 pub(super) struct LogPosition {
     pub(super) segment_index: u32,
     commit_count: u64,
-    audit_end: AuditPosition,
+    pub(super) audit_end: AuditPosition,
 }
 
 pub(super) struct CommitLog {

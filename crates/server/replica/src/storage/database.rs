@@ -301,6 +301,7 @@ fn get_definition(table: Table) -> Option<TreeDefinition<'static>> {
         Table::Chain => "chain",
         Table::Blocks => "blocks",
         Table::Results => "results",
+        Table::PrunedDigests => "pruned-digests",
         Table::Local => return Some(LOCAL_TABLE),
         Table::DigestIndex => return None,
     }))

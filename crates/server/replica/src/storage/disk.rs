@@ -46,7 +46,8 @@ const DEFAULT_OPTIONS: StorageOptions = StorageOptions {
     checkpoint_interval_bytes: 32 << 20,
     // 1.7 MB of commit certificates.
     checkpoint_interval_commits: 128,
-    audit_segment_bytes: 1 << 30,
+    // Pruning frees whole segments. A new one costs two syncs, after about 6,000 decisions.
+    audit_segment_bytes: 16 << 20,
     transaction_bytes: 1 << 20,
     recent_digest_count: 1 << 15,
     has_threads: true,
@@ -156,7 +157,7 @@ impl DiskStorage {
             options,
             vote_log,
             progress_file,
-            audit_writer: AuditWriter::open(&*directory, commit_log.get_audit_end())?,
+            audit_writer: AuditWriter::open(&*directory, &view, commit_log.get_audit_end())?,
             audit_reader: Arc::new(AuditReader::new(directory.clone())),
             commit_log,
             staged_writes: Vec::new(),
@@ -183,14 +184,15 @@ impl DiskStorage {
         Ok(())
     }
 
-    fn advance_checkpoints(&mut self) -> Result<(), StorageError> {
+    /// Returns whether it has started a checkpoint. One that `frees_audit_space` is durable, and due at once.
+    fn advance_checkpoints(&mut self, frees_audit_space: bool) -> Result<bool, StorageError> {
         let options = self.options;
-        self.buffered_commit_count += 1;
         let byte_interval_count =
             self.commit_log.get_pending_size() / options.checkpoint_interval_bytes;
         let interval_count = byte_interval_count
             .max(self.buffered_commit_count / options.checkpoint_interval_commits);
-        if !self.checkpoint.is_empty() && (interval_count >= 2 || self.checkpoint.is_finished()) {
+        let must_wait = interval_count >= 2 || frees_audit_space && !options.has_threads;
+        if !self.checkpoint.is_empty() && (must_wait || self.checkpoint.is_finished()) {
             self.checkpoint.wait_for_tasks()?;
             let is_cleared = self.checkpoint_buffer.tables[Table::DigestIndex as usize].is_cleared;
             let previous = (!is_cleared).then_some(&self.database_view);
@@ -201,10 +203,12 @@ impl DiskStorage {
                 thread::spawn(|| drop(buffer));
             }
         }
-        if interval_count == 0 || !self.checkpoint.is_empty() {
-            return Ok(());
+        if interval_count == 0 && !frees_audit_space || !self.checkpoint.is_empty() {
+            return Ok(false);
         }
-        let is_durable = !mem::replace(&mut self.has_checkpoint, true) || byte_interval_count > 0;
+        let is_durable = !mem::replace(&mut self.has_checkpoint, true)
+            || byte_interval_count > 0
+            || frees_audit_space;
         let position = self
             .commit_log
             .start_segment(&*self.directory, is_durable)?;
@@ -212,16 +216,20 @@ impl DiskStorage {
         self.checkpoint_buffer = mem::take(&mut self.buffer);
         let (database, directory) = (self.database.clone(), self.directory.clone());
         let buffer = self.checkpoint_buffer.clone();
+        let audit_reader = frees_audit_space.then(|| self.audit_reader.clone());
         let write_checkpoint = move || {
             database.write_checkpoint(&buffer, position, is_durable, options)?;
             if is_durable {
                 remove_covered_segments(&*directory, position)?;
             }
+            if let Some(reader) = audit_reader {
+                reader.remove_unused_segments(&database.open_view(None)?, position.audit_end)?;
+            }
             Ok(())
         };
         self.checkpoint
             .push_task(options.has_threads, write_checkpoint);
-        Ok(())
+        Ok(true)
     }
 }
 
@@ -255,7 +263,12 @@ impl Storage for DiskStorage {
         Arc::make_mut(&mut self.buffer).apply_writes(mem::take(&mut self.staged_writes));
         self.audit_writer.wait_for_sync()?;
         self.commit_log.append_commit(&frame, audit_end)?;
-        self.advance_checkpoints()
+        self.buffered_commit_count += 1;
+        self.advance_checkpoints(false).map(drop)
+    }
+
+    fn free_audit_space(&mut self) -> Result<bool, StorageError> {
+        self.advance_checkpoints(true)
     }
 
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {

@@ -115,6 +115,10 @@ impl Storage for MemoryStorage {
         self.use_storage(|storage| storage.commit(writes))
     }
 
+    fn free_audit_space(&mut self) -> Result<bool, StorageError> {
+        self.use_storage(DiskStorage::free_audit_space)
+    }
+
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError> {
         self.use_storage(|storage| storage.append_vote_record(height, record))
     }

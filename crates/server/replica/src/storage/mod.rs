@@ -43,6 +43,10 @@ pub trait Storage: Send {
     /// Durably applies all staged writes and then `writes` in order, or none of them.
     fn commit(&mut self, writes: Vec<Write>) -> Result<(), StorageError>;
 
+    /// Starts to free the disk space of deleted audit entries, or returns false if it is too busy. A
+    /// crash can interrupt that. No write may be staged.
+    fn free_audit_space(&mut self) -> Result<bool, StorageError>;
+
     /// Durably appends the non-empty `record` to the vote log of `height`, discarding the records of lower heights.
     fn append_vote_record(&mut self, height: u64, record: &[u8]) -> Result<(), StorageError>;
 
@@ -82,6 +86,16 @@ pub trait View: Send {
         first_key: &[u8],
         visitor: &mut Visitor<'_>,
     ) -> Result<(), StorageError>;
+
+    /// Returns the lowest key of `table`. It reads no audit entry.
+    fn find_first_key(&self, table: Table) -> Result<Option<Vec<u8>>, StorageError> {
+        let mut first_key = None;
+        self.scan(table, &[], &mut |key, _| {
+            first_key = Some(key.to_vec());
+            ControlFlow::Break(())
+        })?;
+        Ok(first_key)
+    }
 }
 
 /// A key space of the store.
@@ -91,7 +105,7 @@ pub enum Table {
     State,
     /// The record of each decision before rules version 3, by digest. Equal on all replicas.
     Decisions,
-    /// Every signed decision. Equal on all replicas, once a rejoining replica has fetched it.
+    /// Every signed decision that is not pruned. Equal on all replicas, once a rejoining replica has fetched it.
     Audit,
     /// The last block header and each epoch's trust bundle. Equal on all replicas.
     Chain,
@@ -99,16 +113,19 @@ pub enum Table {
     Blocks,
     /// Records that differ between replicas.
     Local,
-    /// The record of each decision from rules version 3 on, by sequence. Equal on all replicas.
+    /// The record of each decision from rules version 3 on, by sequence. Equal on all replicas, but
+    /// each moves the pruned ones to [`Self::PrunedDigests`] in its own time.
     Results,
     /// Finds a record of [`Self::Results`] by its digest. Keys have 16 bytes, and values are empty.
     /// It does not support [`Write::Delete`].
     DigestIndex,
+    /// The digests that replace pruned records of [`Self::Results`], in runs by their last sequence.
+    PrunedDigests,
 }
 
 impl Table {
     /// All tables, in the order of their discriminants.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::State,
         Self::Decisions,
         Self::Audit,
@@ -117,6 +134,7 @@ impl Table {
         Self::Local,
         Self::Results,
         Self::DigestIndex,
+        Self::PrunedDigests,
     ];
 }
 

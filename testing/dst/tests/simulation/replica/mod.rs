@@ -14,6 +14,7 @@ mod feed_recovery;
 mod header_changes;
 mod overload;
 mod power_loss;
+mod pruning;
 mod reconfiguration;
 mod recovery;
 mod replaced_keys;

@@ -80,6 +80,7 @@ fn open_log(data_directory: &Path) -> Result<Option<SurvivingLog>, ReplicaError>
     };
     Ok(Some(SurvivingLog {
         origin: log.read_origin()?,
+        pruned_head: log.get_registry().get_lineage().pruned.map(|end| end.head),
         first_bundle: log.get_registry().get_first_bundle().clone(),
         epoch_changes: log.list_epoch_changes()?,
         last_blocks: log.read_last_blocks()?,

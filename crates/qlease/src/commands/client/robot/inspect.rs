@@ -162,6 +162,11 @@ fn format_explanation(explanation: &Explanation, session: &FleetSession) -> Stri
             rows,
         ));
     }
+    sections.extend((explanation.archived_sequence).map(|sequence| {
+        format!(
+            "The history starts after decision {sequence}; only archives hold the earlier ones."
+        )
+    }));
     sections.join("\n\n")
 }
 

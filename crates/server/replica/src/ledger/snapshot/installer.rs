@@ -14,7 +14,7 @@ use crate::ledger::context::Context;
 use crate::ledger::peers::Peers;
 use crate::ledger::phase::Phase;
 use crate::ledger::records::{DISK_STATUS, SNAPSHOT_NONCE, read_intact_record};
-use crate::ledger::results::add_result_writes;
+use crate::ledger::results::create_snapshot_writes;
 use crate::ledger::transfer::Subject;
 use crate::message::{Nonce, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope};
 use crate::storage::{StorageError, Table, View, Write};
@@ -188,10 +188,12 @@ fn create_record_writes(
     table: Table,
     records: Vec<(Vec<u8>, Vec<u8>)>,
 ) -> Result<Vec<Write>, StorageError> {
+    if table == Table::Results {
+        return create_snapshot_writes(records);
+    }
     let mut writes = Vec::new();
     for (key, value) in records {
         match table {
-            Table::Results => add_result_writes(&mut writes, value, RulesVersion::LATEST)?,
             // The audit segments never free the space of a replaced entry.
             Table::Audit if read_intact_record(view, table, &key)?.as_ref() == Some(&value) => {}
             _ => writes.push(Write::Put(table, key, value)),
@@ -214,7 +216,7 @@ pub(in crate::ledger) fn clear_state(
     let tables = SnapshotScope::State
         .get_tables(RulesVersion::LATEST)
         .iter()
-        .chain(&[Table::Blocks, Table::DigestIndex]);
+        .chain(&[Table::Blocks, Table::DigestIndex, Table::PrunedDigests]);
     let writes = tables.map(|table| Write::Clear(*table)).chain([
         DISK_STATUS.create_write(&context.disk),
         SNAPSHOT_NONCE.create_write(&nonce),

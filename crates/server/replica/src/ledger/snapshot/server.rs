@@ -7,12 +7,13 @@ use std::time::Duration;
 use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::encode_log_key;
 
+use crate::ledger::results::SnapshotView;
 use crate::ledger::state::State;
 use crate::link::{LinkId, Outbox};
 use crate::message::{
     Nonce, PeerMessage, SnapshotChunk, SnapshotManifest, SnapshotRequest, SnapshotScope,
 };
-use crate::storage::{Storage, StorageError, Table, View};
+use crate::storage::{Storage, StorageError, Table};
 
 /// A chunk ends with the record that reaches this size. Hashing one takes about 2 ms.
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
@@ -57,9 +58,9 @@ enum Stage {
 
 /// What keeps a snapshot's chunks the same while further blocks commit.
 enum Source {
-    View(Box<dyn View>),
-    /// The audit log only grows, so its last key defines it. A view held for the minutes of that
-    /// transfer would add gigabytes to the database.
+    View(SnapshotView),
+    /// Entries never change, so a range of keys defines the audit log. A view held for the minutes of
+    /// that transfer would add gigabytes to the database. A further pruning makes the requester start again.
     AuditLog {
         last_key: [u8; 8],
     },
@@ -149,9 +150,16 @@ impl SnapshotServer {
         for Upload { request, stage } in self.uploads.values_mut() {
             match stage {
                 Stage::Waiting { open_at } if *open_at <= now => {
+                    let mut cursor = Cursor::default();
+                    if request.scope == SnapshotScope::Audit {
+                        cursor.key = encode_log_key(state.registry.get_start_sequence() + 1).into();
+                    }
                     *stage = Stage::Open(Snapshot {
                         source: match request.scope {
-                            SnapshotScope::State => Source::View(storage.open_view()?),
+                            SnapshotScope::State => Source::View(SnapshotView {
+                                view: storage.open_view()?,
+                                pruned_sequence: state.registry.get_pruned_sequence(),
+                            }),
                             SnapshotScope::Audit => Source::AuditLog {
                                 last_key: encode_log_key(state.registry.log_head().sequence),
                             },
@@ -162,7 +170,7 @@ impl SnapshotServer {
                             height: state.tip.height,
                             chunk_hashes: Vec::new(),
                         },
-                        cursors: vec![Cursor::default()],
+                        cursors: vec![cursor],
                         expires_at: now + VIEW_IDLE_TIMEOUT,
                         requested_at: now,
                     });
@@ -293,7 +301,7 @@ impl Snapshot {
             ControlFlow::Continue(())
         };
         match &self.source {
-            Source::View(view) => view.scan(table, key, &mut add_record)?,
+            Source::View(view) => view.scan_table(table, key, &mut add_record)?,
             Source::AuditLog { last_key } => {
                 storage.open_view()?.scan(table, key, &mut |key, value| {
                     if key > &last_key[..] {
