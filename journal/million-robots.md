@@ -46,3 +46,10 @@ It held 2,048 cores for 18 minutes, ten of them for starting the hosts.
 - Only the Byzantine replicas' feeds were suspended, about 8,600 times in the ends of the logs that were kept.
 - Time signatures stayed above 1,400 a second until 29 s after the first robot booted, and were at most 170 from the burst on.
 - The Byzantine replicas reached 1,052 MiB. They run the fault injector's build, so the sizing figure is the correct ones' 791 MiB.
+
+## The question for the sync protocol
+
+One machine carries about 50,000 full robots, so it cannot show whether every site of 1,000,000 keeps a renewal p99 under 200 ms and
+recovers from a stall within 500 ms, when the replicas' links have delay, loss and packets of 1,500 bytes. Nor can it show where the time goes
+on hosts of unequal speed. A rehearsal has the final replicas, all gateways and decisions, and a few fleet hosts at their final load.
+Its purpose is to find the fewest hosts that carry the million.
