@@ -2,6 +2,7 @@
 """Print a scenario for a distributed run of a large fleet with uneven sites."""
 
 import argparse
+import random
 
 DECISIONS_PER_ROBOT_MINUTE = 12.5 / 1000
 # The largest site has about this many times the robots of the smallest.
@@ -52,25 +53,11 @@ def compute_site_sizes(robot_count: int, site_count: int, largest_size: int) -> 
     return sizes
 
 
-def pack_sites(sizes: list[int], host_count: int) -> list[int]:
-    """Order and adjust `sizes`, so that equal consecutive parts of the fleet hold whole sites."""
-    hosts: list[list[int]] = [[] for _ in range(host_count)]
-    for size in sorted(sizes, reverse=True):
-        min(hosts, key=sum).append(size)
-    total = sum(sizes)
-    for index, host in enumerate(hosts):
-        host_total = total * (index + 1) // host_count - total * index // host_count
-        # The second site absorbs the difference, so that no site exceeds the largest.
-        host[min(1, len(host) - 1)] += host_total - sum(host)
-    return [size for host in hosts for size in host]
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--robots", type=int, required=True)
     parser.add_argument("--sites", type=int, required=True)
     parser.add_argument("--largest-site", type=int, default=10_000)
-    parser.add_argument("--hosts", type=int, help="fleet hosts, each of which gets whole sites")
     parser.add_argument("--burst", type=int, default=500, help="revocations within 5 s")
     parser.add_argument("--network", choices=["lan", "warehouse"], default="warehouse")
     parser.add_argument("--pool-size", type=int, default=1000, help="peers that a robot can meet")
@@ -84,10 +71,8 @@ def main() -> None:
     ):
         parser.error("--robots must be between --largest-site and --largest-site times --sites")
     sizes = compute_site_sizes(arguments.robots, arguments.sites, arguments.largest_site)
-    if arguments.hosts:
-        sizes = pack_sites(sizes, arguments.hosts)
-        if min(sizes) < 1:
-            parser.error(f"the sites do not divide evenly among {arguments.hosts} hosts")
+    # Hosts take consecutive robots, so sorted sites would put most gateways on the last hosts.
+    random.Random(arguments.seed).shuffle(sizes)
     sites = (
         f'  {{ name = "site{index:03}", robot_count = {size}, '
         f"zone_count = {max(ZONE_COUNT_MIN, size // ROBOTS_PER_ZONE)} }},"

@@ -10,13 +10,14 @@ import json
 import math
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 from pathlib import Path
 
 REPLICA_PORT = 7000
 REPLICA_MONITORING_PORT = 7001
-FIRST_GATEWAY_PORT = 7100
-FIRST_ROBOT_PORT = 8000
+FIRST_GATEWAY_PORT = 1100
+FIRST_ROBOT_PORT = 2000
 # Shards end at access points, so one can have up to 60 robots more than the mean.
 SHARD_SIZE_MARGIN = 100
 
@@ -38,11 +39,19 @@ def create_keys(
         run_qlease("keygen", "replica", "--out-dir", directory / host)
     public_files = [directory / host / "replica.pub" for host in replica_hosts]
     options = [f"--admin=admin={directory / 'operator.pub'}"]
-    for site, hosts in gateway_hosts.items():
-        for index, host in enumerate(hosts):
-            keys = directory / host / f"gateway-{site}-{index}"
-            run_qlease("keygen", "gateway", "--site", site, "--name", str(index), "--out-dir", keys)
-            options.append(f"--gateway={keys / 'gateway.pub'}")
+
+    def create_gateway_key(site: str, index: int, host: str) -> str:
+        keys = directory / host / f"gateway-{site}-{index}"
+        run_qlease("keygen", "gateway", "--site", site, "--name", str(index), "--out-dir", keys)
+        return f"--gateway={keys / 'gateway.pub'}"
+
+    with ThreadPoolExecutor() as executor:
+        futures = [
+            executor.submit(create_gateway_key, site, index, host)
+            for site, hosts in gateway_hosts.items()
+            for index, host in enumerate(hosts)
+        ]
+    options += [future.result() for future in futures]
     run_qlease("init", "cluster", "--out-dir", directory, *options, "--replica", *public_files)
 
 
