@@ -1,0 +1,55 @@
+# Where the time goes with 1,000,000 robots
+
+`docs/performance/scale.md` has the method. `benchmarks/run scale-summary` prints these figures from a run's output.
+
+## Commit 2f2f2b46
+
+300 sites of 100 to 10,000 robots ran on 200 eight-core virtual machines, with their 643 gateways. Seven more ran the replicas, two of them Byzantine.
+Round trips were 40 ms between replicas and 70 ms to the sites, with 0.2% loss each way and packets of 1,500 bytes. It is one run of 50 s, with 33.5 million
+renewals, 4.9 billion peer checks and 15,417 decisions, and without a violation. Times are in ms.
+
+| Phase | Limit | Typical | Slowest 1% | Half of the sites | 90% | Last | The 36 sites on undisturbed hosts: half, 90%, last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|---|
+| Boot to first lease | 130 | | 1,300 | | | | | Not broken down |
+| Renewal, steady | 38; p99 53 | 77 | 465 | 131 | 387 | never | 111, 126, 130 | Slower hosts |
+| Renewal, 5,000 revocations | the same | 79 | 455 | 147 | 270 | never | 126, 143, 155 | Slower hosts |
+| Submission to distrust, steady | 148 | | 1,196 | 425 | 561 | 2,215 | | Waiting for a paced block; slower hosts |
+| The same, 5,000 revocations | 148 | | 1,171 | 566 | 678 | 2,613 | | The same |
+| Acknowledgement, steady | 830 | | 1,294 | 1,183 | 1,298 | 1,598 | | Waiting: 700 ms are the receipt delay of R2 |
+| Recovery from a 3 s stall | 71 | | | 270 | 4,990 | never | 210, 290, 860 | Slower hosts; else more work, in sites that changed during the stall |
+
+A site's figure is its p99, except for recovery. A host is undisturbed if other tenants took at most 5% of its CPU time.
+
+The limits count only propagation. A signature needs 35 ms to a site, and a radio hop 3 ms, or 18 at p99. A renewal is a signature and one hop.
+A decision needs 35 ms to the replicas and three messages of 20 ms among them. Distrust adds 35 and a hop at p99, and an acknowledgement
+the receipt delay and 35. Recovery is a signature and two hops at p99. A boot needs a round trip to the replicas for the time, and ten typical hops.
+
+| Share of the hosts' CPU time while steady, % | Computing | Kernel, mostly sending | Disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|
+| Replica hosts: median | 7.9 | 12.7 | 0.3 | 7.9 | 71 |
+| Fleet hosts: median | 26 | 18 | 0.01 | 17 | 36 |
+| Fleet hosts: 90th percentile of each column | 32 | 22 | 0.03 | 44 | 55 |
+| Fleet hosts: maximum of each column | 52 | 28 | 0.1 | 79 | 68 |
+
+A correct replica used 0.7 cores and 810 MiB, and sent 27,000 packets a second. Its ledger thread was busy for 10% of the time, and its attester for 48%.
+The robots took 450 cores, 281 of them in the product's code, and the gateways about 195.
+
+- **The servers wait.** The median renewal is twice its limit, and the difference is timers: half an attestation interval, the slowest of five
+  feeds, and the simulator's 4 ms iterations. Blocks ran at their pacing limit of four a second, which is most of the distrust time above its limit.
+- **The tail is stolen time.** The 84 sites with a host that lost over 30% have a median p99 of 201 ms and a 90th percentile of 1,597. The gateways
+  share those hosts, so a robot has no healthy one to turn to.
+- **Recovery has two groups.** Of 83 sites with a punctual generator, 73 took 140 to 310 ms and ten took 530 to 860.
+- **A stall multiplies the work.** Airtime rose from 1,500 to 3,800 us for each robot-second before the leases ended. On a host without reserve, that makes recovery take seconds.
+
+## Rehearsals
+
+Each had the final replicas, all gateways and decisions, and three or four fleet hosts.
+
+| Robots on a host | Cores of the gateways | Result |
+|--:|---|---|
+| 12,500 | Shared with the robots | Hosts 94% busy, generator late for 83% of the time |
+| 8,000 | Shared | One host was punctual. With nine gateways of eight threads each, another spent 2.5 cores on them, mostly for wake-ups, and was late for 70%. |
+| 8,000 | 2 of 8 | Punctual. Those nine gateways filled their two cores, and one site's shed requests and was degraded for 44% of the time. |
+| 8,000 | 3 of 8 | Steady p99 of 95 to 116 ms in all sites, but recovery took 0.2 to 3.9 s, with up to 90% of a host busy |
+
+So the run had 5,000 robots on a host. The rehearsals' hosts lost at most 6% of their time, and gave no warning of what 200 hosts would lose.
