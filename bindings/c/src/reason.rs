@@ -13,6 +13,7 @@ pub(crate) fn get_distrust_name(reason: DistrustReason) -> &'static CStr {
         DistrustReason::GrantRemoved => c"grant_removed",
         DistrustReason::IdentityMismatch => c"identity_mismatch",
         DistrustReason::NoKeyProof => c"no_key_proof",
+        DistrustReason::GrantEnded => c"grant_ended",
         DistrustReason::ZoneNotAdmitted => c"zone_not_admitted",
     }
 }
@@ -30,6 +31,7 @@ pub(crate) fn get_motion_reason_name(reason: MotionReason) -> &'static CStr {
         ConservativeReason::UnknownSite => c"unknown_site",
         ConservativeReason::KeyMismatch => c"key_mismatch",
         ConservativeReason::InvalidReply => c"invalid_reply",
+        ConservativeReason::GrantEnded => c"grant_ended",
         ConservativeReason::ExpiredOnArrival => c"expired_on_arrival",
     }
 }

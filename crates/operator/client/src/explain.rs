@@ -327,6 +327,7 @@ fn get_renewal_remedy(reason: ConservativeReason) -> &'static str {
         ConservativeReason::InvalidReply => {
             "Compare the robot's trust bundle with `qlease cluster export-bundle`."
         }
+        ConservativeReason::GrantEnded => EXTENSION_STEP,
         ConservativeReason::ExpiredOnArrival => "Check the robot's clock.",
     }
 }

@@ -50,6 +50,8 @@ pub enum VerifyError {
     InvalidNonceProof,
     #[error("lease expired {expired_ms} ms ago, drift allowance included")]
     Expired { expired_ms: u64 },
+    #[error("grant of robot {robot} has reached its end time, drift allowance included")]
+    GrantEnded { robot: RobotId },
     #[error("lease was issued {lead_ms} ms after this machine's time; correct its clock")]
     IssuedInFuture { lead_ms: u64 },
     #[error("next trust bundle changes the timing parameters")]

@@ -38,7 +38,7 @@ impl Lease {
         codec::encode(self)
     }
 
-    /// Verifies the signatures, the proof and the expiry at `now` (R4), assuming that `now.wall` is
+    /// Verifies the signatures, the proof, the expiry (R4) and the ends (R15) at `now`, assuming that `now.wall` is
     /// within the drift allowance of true time. A lease from the clock's future is refused, so a clock
     /// that is too slow refuses every current lease instead of silently accepting old ones.
     ///
@@ -71,12 +71,27 @@ impl Lease {
         let header = &self.certificate.header;
         header.verify_grant(&self.grant, &self.proof)?;
         let certificate = self.certificate.verify(bundle)?;
+        let mut expiry = certificate.get_expiry();
+        let mut grant = self.grant.clone();
+        if let Some(end) = grant.terms.get_end() {
+            if latest_now >= end {
+                return Err(VerifyError::GrantEnded { robot: grant.robot });
+            }
+            expiry = expiry.min(end);
+        }
+        for (end, zones) in self.grant.terms.get_zone_ends() {
+            if latest_now >= *end {
+                zones.iter().for_each(|zone| grant.zones.remove(zone));
+            } else {
+                expiry = expiry.min(*end);
+            }
+        }
         Ok(VerifiedLease {
-            grant: self.grant.clone(),
+            grant,
             site: header.site,
             site_version: header.version,
             certificate,
-            valid_until: compute_deadline(certificate.get_expiry(), latest_now, now)?,
+            valid_until: compute_deadline(expiry, latest_now, now)?,
         })
     }
 }
@@ -85,7 +100,7 @@ impl Lease {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct VerifiedLease {
-    /// The proven grant.
+    /// The proven grant, without the zones whose end has passed (R15).
     pub grant: Grant,
     /// The site of the grant.
     pub site: SiteId,
@@ -93,7 +108,7 @@ pub struct VerifiedLease {
     pub site_version: SiteVersion,
     /// The certificate's issue time and expiry.
     pub certificate: VerifiedCertificate,
-    /// The first instant at which the lease is no longer valid.
+    /// The first instant at which the lease, or one of those zones, is no longer valid.
     pub valid_until: MonotonicTime,
 }
 

@@ -186,19 +186,21 @@ impl CheckContext<'_> {
             let mut verdicts = zones
                 .iter()
                 .map(|zone| self.check_peer(Some(peer), Some(zone)));
-            verdicts.try_fold(MonotonicTime::ZERO, |_, verdict| verdict)
+            verdicts.try_fold(MonotonicTime::MAX, |deadline, verdict| Ok(deadline.min(verdict?)))
         };
         let peers = peers.filter_map(|(robot_id, peer)| Some(((robot_id, peer), peer.pose?)));
         let matches = match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
 
-        let is_admitted = |zone| self.zones.admitted.binary_search(&zone).is_ok();
+        let own_deadline = zones.as_ref().ok().and_then(|zones| {
+            zones.iter().try_fold(MonotonicTime::MAX, |deadline, zone| {
+                Some(deadline.min(self.zones.find_deadline(self.now, zone)?))
+            })
+        });
         let reason = match (self.motion.reason, &zones) {
             (Some(reason), _) => Some(LimitReason::Motion(reason)),
             _ if !scan.is_current(self.now) => Some(LimitReason::StaleScan),
             (None, Err(reason)) => Some(*reason),
-            (None, Ok(zones)) => {
-                (!zones.iter().all(is_admitted)).then_some(LimitReason::ZoneNotAdmitted)
-            }
+            (None, Ok(_)) => own_deadline.is_none().then_some(LimitReason::ZoneNotAdmitted),
         };
         let has_cause = reason.is_some() || matches.iter().any(|entry| entry.is_limiting);
         let limit = (has_cause && !self.zones.observe_only).then_some(self.conservative_speed_m_s);
@@ -210,7 +212,7 @@ impl CheckContext<'_> {
         let trusted = matches.iter().filter(|entry| entry.reason.is_none());
         Ok(DetectionResult {
             speed_limit_m_s: self.motion.speed_limit_m_s.or(limit),
-            valid_until_us: trusted.map(|entry| entry.valid_until).fold(
+            valid_until_us: trusted.map(|entry| entry.valid_until).chain(own_deadline).fold(
                 self.motion.valid_until_us.min(scan_time + SCAN_AGE_MAX),
                 Ord::min,
             ),

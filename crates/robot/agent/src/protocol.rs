@@ -271,8 +271,11 @@ pub struct Update {
 /// The verdicts of one contact for all zones.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerState {
-    /// The zones in which the peer is trusted, in ascending order.
+    /// The zones in which the peer is trusted until `valid_until_us`, in ascending order.
     pub zones: Vec<ZoneId>,
+    /// Further zones, each with the earlier time at which the peer's admission ends (R15).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ending_zones: Vec<(ZoneId, MonotonicTime)>,
     /// The end of that trust unless a later update extends it.
     pub valid_until_us: MonotonicTime,
     /// Why the peer is untrusted from `valid_until_us` on.
@@ -287,21 +290,37 @@ impl PeerState {
     #[inline]
     pub fn check_zone(&self, now: MonotonicTime, zone: ZoneId) -> Verdict {
         if now >= self.valid_until_us {
-            Verdict::Untrusted(self.reason)
-        } else if self.zones.binary_search(&zone).is_err() {
-            Verdict::Untrusted(DistrustReason::ZoneNotAdmitted)
-        } else {
-            Verdict::Trusted {
-                valid_until: self.valid_until_us,
-            }
+            return Verdict::Untrusted(self.reason);
+        }
+        match find_zone_deadline(&self.zones, &self.ending_zones, now, zone) {
+            Some(deadline) => Verdict::Trusted {
+                valid_until: self.valid_until_us.min(deadline),
+            },
+            None => Verdict::Untrusted(DistrustReason::ZoneNotAdmitted),
         }
     }
+}
+
+/// Returns the end of the admission to `zone`, unless there is none at `now`.
+#[inline]
+pub(crate) fn find_zone_deadline(
+    zones: &[ZoneId],
+    ending_zones: &[(ZoneId, MonotonicTime)],
+    now: MonotonicTime,
+    zone: ZoneId,
+) -> Option<MonotonicTime> {
+    if zones.binary_search(&zone).is_ok() {
+        return Some(MonotonicTime::MAX);
+    }
+    let index = ending_zones.binary_search_by_key(&zone, |(zone, _)| *zone).ok()?;
+    Some(ending_zones[index].1).filter(|deadline| now < *deadline)
 }
 
 impl From<DistrustReason> for PeerState {
     fn from(reason: DistrustReason) -> Self {
         Self {
             zones: Vec::new(),
+ending_zones: Vec::new(),
             valid_until_us: MonotonicTime::ZERO,
             reason,
             pose: None,

@@ -8,7 +8,7 @@ use qlease_core::{Digest, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::{DistrustReason, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{ErrorCode, Motion, MotionReason, PeerState, RequestError};
+use crate::protocol::{ErrorCode, Motion, MotionReason, PeerState, RequestError, find_zone_deadline};
 
 /// The most entries in `neighbours` and `approaching` together. That many IDs fit one request.
 pub const SENSED_ROBOT_COUNT_MAX: usize = 1024;
@@ -91,6 +91,9 @@ pub enum NeighbourReason {
 pub struct ZoneState {
     /// The zones of the robot's newest grant, in ascending order.
     pub admitted: Vec<ZoneId>,
+    /// Those that end before the lease are here instead, each with its deadline (R15).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ending: Vec<(ZoneId, MonotonicTime)>,
     /// The verified hash of each zone's name in ID order, once the agent has them.
     pub name_hashes: Option<Arc<[Digest]>>,
     /// Whether the agent only reports what would have slowed the robot down.
@@ -98,6 +101,12 @@ pub struct ZoneState {
 }
 
 impl ZoneState {
+    /// Returns the end of the robot's own admission to `zone`, unless it has none at `now`.
+    #[inline]
+    pub fn find_deadline(&self, now: MonotonicTime, zone: ZoneId) -> Option<MonotonicTime> {
+        find_zone_deadline(&self.admitted, &self.ending, now, zone)
+    }
+
     /// Returns `None` if `name` may be among zones whose names the agent is still fetching.
     pub(crate) fn find_zone(&self, name: &str) -> Result<Option<ZoneId>, RequestError> {
         let Some(name_hashes) = &self.name_hashes else {
@@ -167,10 +176,12 @@ impl CheckContext<'_> {
                 }),
             }
         }
+        let own_deadline = zone.and_then(|zone| self.zones.find_deadline(self.now, zone));
+        let valid_until_us = valid_until_us.min(own_deadline.unwrap_or(MonotonicTime::MAX));
         let reason = match (self.motion.reason, zone) {
             (Some(reason), _) => Some(LimitReason::Motion(reason)),
             (None, None) => Some(LimitReason::ZoneNamesUnavailable),
-            (None, Some(zone)) if self.zones.admitted.binary_search(&zone).is_ok() => None,
+            (None, Some(_)) if own_deadline.is_some() => None,
             (None, Some(_)) => Some(LimitReason::ZoneNotAdmitted),
         };
         let is_limited = !self.zones.observe_only && (reason.is_some() || !untrusted.is_empty());

@@ -36,7 +36,7 @@ use core::time::Duration;
 
 use qlease_core::pose::PoseClock;
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion, WallTime};
+use qlease_core::{Admission, GrantIndex, MonotonicTime, RobotId, SiteVersion, WallTime};
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zeroize::Zeroizing;
@@ -60,6 +60,7 @@ use self::table::NeighbourTable;
 use crate::config::RobotConfig;
 pub use crate::config::{CACHED_PEER_COUNT_MAX, CONTACT_COUNT_MAX};
 use crate::mapping::GatewayMapping;
+use crate::verdict::CertificateDeadline;
 pub use crate::verdict::{
     DistrustReason, PeerEvent, PeerEventKind, PeerHandle, PeerLease, Verdict,
 };
@@ -348,24 +349,32 @@ impl PeerSet {
         Some(self.neighbours.find_neighbour(robot_id)?.contact?.handle)
     }
 
-    /// Returns what the robot knows of a peer under a certificate that ends at `certificate_deadline`.
+    /// Returns what the robot knows of a peer under a certificate with that deadline.
     #[inline]
     pub(crate) fn get_peer_lease(
         &self,
         now: MonotonicTime,
-        certificate_deadline: MonotonicTime,
+        certificate: CertificateDeadline,
         handle: PeerHandle,
     ) -> Result<PeerLease<'_>, DistrustReason> {
         let neighbour = self
             .neighbours
             .get(handle)
             .ok_or(DistrustReason::NoContact)?;
-        if now >= certificate_deadline {
+        if now >= certificate.valid_until {
             return Err(DistrustReason::NoCertificate);
         }
+        let Admission { zones, terms } = neighbour.get_zones(&self.cache, now)?;
+        let grant_deadline = certificate.limit_to(terms.get_end());
+        if now >= grant_deadline {
+            return Err(DistrustReason::GrantEnded);
+        }
         Ok(PeerLease {
-            zones: neighbour.get_zones(&self.cache, now)?,
-            valid_until: certificate_deadline.min(neighbour.proof_deadline),
+            terms,
+            valid_until: grant_deadline.min(neighbour.proof_deadline),
+            zones,
+            certificate,
+            checked_at: now,
         })
     }
 

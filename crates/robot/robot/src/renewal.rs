@@ -56,6 +56,7 @@ pub(crate) struct LeaseChange {
     /// Zero if the certificate had already expired.
     pub(crate) valid_until: MonotonicTime,
     pub(crate) issue_time: WallTime,
+    pub(crate) expiry: WallTime,
     pub(crate) site_change: Option<CertifiedChange>,
 }
 
@@ -521,6 +522,7 @@ impl RenewalClient {
             return Ok(LeaseChange {
                 valid_until: MonotonicTime::ZERO,
                 issue_time,
+expiry: certificate.get_expiry(),
                 site_change,
             });
         };
@@ -541,6 +543,7 @@ impl RenewalClient {
         Ok(LeaseChange {
             valid_until,
             issue_time,
+expiry: certificate.get_expiry(),
             site_change,
         })
     }

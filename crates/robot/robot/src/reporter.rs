@@ -48,7 +48,7 @@ impl StatusReporter {
     #[inline]
     pub(crate) fn poll_timeout(&self, view: &SiteView) -> MonotonicTime {
         if self.has_lease {
-            view.get_valid_until()
+            view.get_lease_deadline()
         } else {
             MonotonicTime::MAX
         }
@@ -65,7 +65,7 @@ impl StatusReporter {
             .get_reason(now, view, failure_reason)
             .as_ref()
             .map(discriminant);
-        self.has_lease = now < view.get_valid_until();
+        self.has_lease = now < view.get_lease_deadline();
         if self.mode != mode {
             (self.mode, self.mode_start_time) = (mode, now);
             (self.next_report_time, self.is_sent) = (now, false);
@@ -115,6 +115,9 @@ impl StatusReporter {
         view: &SiteView,
         failure_reason: ConservativeReason,
     ) -> Option<SlowdownReason> {
+        if view.has_grant_ended(now) {
+            return Some(SlowdownReason::Renewal(ConservativeReason::GrantEnded));
+        }
         if now >= view.get_valid_until() {
             return Some(SlowdownReason::Renewal(failure_reason));
         }

@@ -13,7 +13,7 @@ use qlease_core::radio::GatewayMessage;
 use qlease_core::session::{AccessPointId, HandshakeReply};
 use qlease_core::{
     ClockReading, DatagramType, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion,
-    TrustBundle,
+    TrustBundle, ZoneId,
 };
 
 use self::contact_log::ContactLog;
@@ -172,7 +172,7 @@ impl Robot {
     /// Returns the motion mode at `now`.
     #[inline]
     pub fn get_motion_mode(&self, now: MonotonicTime) -> MotionMode {
-        let valid_until = self.view.get_valid_until();
+        let valid_until = self.view.get_lease_deadline();
         if now < valid_until {
             return MotionMode::Normal { valid_until };
         }
@@ -184,6 +184,8 @@ impl Robot {
             speed_limit_m_s: self.settings.conservative_speed_m_s,
             reason: if is_withdrawn {
                 ConservativeReason::NoGrant
+            } else if self.view.has_grant_ended(now) {
+                ConservativeReason::GrantEnded
             } else {
                 reason
             },
@@ -199,7 +201,7 @@ impl Robot {
         let loss = self.renewal.record_slew_offset(offset_us);
         if !loss.is_zero() {
             self.view
-                .set_valid_until(self.view.get_valid_until() - loss);
+                .shorten_certificate(self.view.get_valid_until() - loss);
             self.peers.shorten_proofs(loss);
         }
     }
@@ -289,6 +291,19 @@ impl Robot {
             .map(|membership| &membership.grant)
     }
 
+    /// Iterates over the zones of that grant whose own end has not passed at `now` (R15). One that ends
+    /// before the newest lease has its deadline.
+    pub fn iter_admitted_zones(&self, now: MonotonicTime) -> impl Iterator<Item = (ZoneId, Option<MonotonicTime>)> {
+        let (certificate, lease_deadline) = (self.view.get_certificate_deadline(), self.view.get_lease_deadline());
+        let zones = self.get_grant().into_iter().flat_map(move |grant| {
+            grant.zones.iter().map(move |zone| {
+                let deadline = certificate.limit_to(grant.terms.get_zone_end(zone));
+                (zone, Some(deadline).filter(|deadline| *deadline < lease_deadline))
+            })
+        });
+        zones.filter(move |(_, deadline)| deadline.is_none_or(|deadline| now < deadline))
+    }
+
     /// Returns the trust bundle of the newest epoch (R11).
     pub fn get_trust_bundle(&self) -> &Arc<TrustBundle> {
         self.renewal.get_trust_bundle()
@@ -344,7 +359,7 @@ impl Robot {
         let (peers, context) = self.borrow_peers(now);
         peers.handle_renewal(&context, change.issue_time);
         if !self.peers.is_lease_withdrawn() {
-            self.view.set_valid_until(change.valid_until);
+            self.view.set_certificate(change.expiry, change.valid_until);
         }
         self.update_reported_mode(now);
     }

@@ -1,6 +1,6 @@
 //! The result of a peer check, and the events that say when to repeat one.
 
-use qlease_core::{MonotonicTime, ZoneId, ZoneSet};
+use qlease_core::{GrantTerms, MonotonicTime, WallTime, ZoneId, ZoneSet};
 
 /// Identifies one contact. A handle is never reused, so that of an ended contact stays untrusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,19 +29,49 @@ impl Verdict {
 /// What a robot knows of a trusted peer, for all zones at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerLease<'a> {
-    /// The zones in which the peer is trusted.
-    pub zones: &'a ZoneSet,
-    /// The earlier of the certificate's deadline (R4) and the key proof's deadline (R9).
+    /// The terms of the peer's grant.
+    pub terms: &'a GrantTerms,
+    /// The earliest of the certificate's deadline (R4), the key proof's (R9) and the grant's end (R15).
     pub valid_until: MonotonicTime,
+    pub(crate) zones: &'a ZoneSet,
+    pub(crate) certificate: CertificateDeadline,
+    pub(crate) checked_at: MonotonicTime,
+}
+
+/// One instant on both clocks: the expiry of the robot's newest certificate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct CertificateDeadline {
+    pub(crate) expiry: WallTime,
+    /// True time has not reached `expiry` before this (R4).
+    pub(crate) valid_until: MonotonicTime,
+}
+
+impl CertificateDeadline {
+    /// Returns the deadline of something that `end` or the certificate's expiry ends (R15).
+    #[inline]
+    pub(crate) fn limit_to(self, end: Option<WallTime>) -> MonotonicTime {
+        end.map_or(self.valid_until, |end| {
+            self.valid_until - self.expiry.saturating_duration_since(end)
+        })
+    }
 }
 
 impl PeerLease<'_> {
+    /// Iterates over the zones in which the peer is trusted, each with its deadline.
+    pub fn iter_zones(self) -> impl Iterator<Item = (ZoneId, MonotonicTime)> {
+        self.zones.iter().filter_map(move |zone| match self.check_zone(zone) {
+            Verdict::Trusted { valid_until } => Some((zone, valid_until)),
+            Verdict::Untrusted(_) => None,
+        })
+    }
+
     /// Returns the verdict for `zone`.
     #[inline]
     pub fn check_zone(self, zone: ZoneId) -> Verdict {
-        if self.zones.contains(zone) {
+        let zone_deadline = self.certificate.limit_to(self.terms.get_zone_end(zone));
+        if self.zones.contains(zone) && self.checked_at < zone_deadline {
             Verdict::Trusted {
-                valid_until: self.valid_until,
+                valid_until: self.valid_until.min(zone_deadline),
             }
         } else {
             Verdict::Untrusted(DistrustReason::ZoneNotAdmitted)
@@ -74,9 +104,12 @@ pub enum DistrustReason {
     /// The peer has made no key proof in the last 3 s.
     #[error("the peer has not proved possession of its key in the last 3 s")]
     NoKeyProof,
-    /// The peer's grant does not include the zone.
+    /// The peer's grant does not include the zone, or that admission has ended.
     #[error("the peer is not admitted to the zone")]
     ZoneNotAdmitted,
+    /// The peer's grant has reached its end time (R15).
+    #[error("the peer's grant has ended")]
+    GrantEnded,
 }
 
 /// A notice that the verdicts of one contact may have changed. Expiry produces no event:

@@ -6,7 +6,9 @@ use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::radio::{HEADER_COUNT_MAX, HeaderEntry, Membership};
-use qlease_core::{MonotonicTime, SiteVersion, Timing};
+use qlease_core::{MonotonicTime, SiteVersion, Timing, WallTime};
+
+use crate::verdict::CertificateDeadline;
 
 /// Headers kept regardless of age, because a gateway may know only an old version of an idle robot.
 const WINDOW_LENGTH_MIN: usize = 16;
@@ -46,7 +48,7 @@ pub(crate) struct CertifiedChange {
 /// The state against which peers are checked.
 #[derive(Debug)]
 pub(crate) struct SiteView {
-    valid_until: MonotonicTime,
+    certificate: CertificateDeadline,
     /// How long a superseded header is kept, so that a proof under it can still be checked.
     retention: Duration,
     /// Consecutive headers with their arrival times. The last has the version of `membership`.
@@ -57,21 +59,43 @@ pub(crate) struct SiteView {
 impl SiteView {
     pub(crate) fn new(timing: &Timing) -> Self {
         Self {
-            valid_until: MonotonicTime::ZERO,
+            certificate: CertificateDeadline::default(),
             retention: 2 * (timing.get_lease_duration() + timing.get_drift_allowance()),
             headers: VecDeque::new(),
             membership: None,
         }
     }
 
-    /// Returns the deadline of the robot's lease, or zero before the first.
+    /// Returns the deadline of the robot's certificate, or zero before the first.
     #[inline]
     pub(crate) fn get_valid_until(&self) -> MonotonicTime {
-        self.valid_until
+        self.certificate.valid_until
     }
 
-    pub(crate) fn set_valid_until(&mut self, valid_until: MonotonicTime) {
-        self.valid_until = valid_until;
+    #[inline]
+    pub(crate) fn get_certificate_deadline(&self) -> CertificateDeadline {
+        self.certificate
+    }
+
+    /// Returns the deadline of the robot's lease, which the end of its own grant can shorten (R15).
+    #[inline]
+    pub(crate) fn get_lease_deadline(&self) -> MonotonicTime {
+        let membership = self.membership.as_ref();
+        self.certificate.limit_to(membership.and_then(|own| own.grant.terms.get_end()))
+    }
+
+    /// Returns whether only the end of the robot's own grant leaves it without a lease at `now`.
+    pub(crate) fn has_grant_ended(&self, now: MonotonicTime) -> bool {
+        (self.get_lease_deadline()..self.get_valid_until()).contains(&now)
+    }
+
+    /// Records a certificate that ends at `expiry`, and on the robot's clock at `valid_until`.
+    pub(crate) fn set_certificate(&mut self, expiry: WallTime, valid_until: MonotonicTime) {
+        self.certificate = CertificateDeadline { expiry, valid_until };
+    }
+
+    pub(crate) fn shorten_certificate(&mut self, valid_until: MonotonicTime) {
+        self.certificate.valid_until = valid_until.min(self.certificate.valid_until);
     }
 
     /// Returns the newest certified version.

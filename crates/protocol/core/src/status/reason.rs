@@ -102,6 +102,8 @@ pub enum ConservativeReason {
     InvalidReply,
     /// The lease was stale on arrival, or the robot's wall clock is ahead.
     ExpiredOnArrival,
+    /// The robot's grant has reached its end time (R15).
+    GrantEnded,
 }
 
 impl fmt::Display for ConservativeReason {
@@ -116,6 +118,7 @@ impl fmt::Display for ConservativeReason {
             Self::KeyMismatch => "grant is for another key",
             Self::InvalidReply => "gateway reply does not verify against the trust bundle",
             Self::ExpiredOnArrival => "lease was stale on arrival, or the wall clock is ahead",
+            Self::GrantEnded => "grant has reached its end time",
         })
     }
 }

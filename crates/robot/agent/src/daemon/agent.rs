@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage};
-use qlease_core::{ClockReading, MonotonicTime, RobotId, ZoneId};
+use qlease_core::{ClockReading, MonotonicTime, RobotId};
 use qlease_robot::peer::{ContactError, MessageAuthenticator, MessageError};
 use qlease_robot::{DatagramError, Event, Robot, Transmit, Verdict};
 use tokio::sync::{Notify, watch};
@@ -491,7 +491,7 @@ impl Agent {
             own_id,
             conservative_speed_m_s: self.conservative_speed_m_s,
             motion: self.get_motion(now),
-            zones: &self.build_zone_state(),
+            zones: &self.build_zone_state(now),
         };
         context
             .check_surroundings(zone, &neighbours, |robot_id| peers.get(robot_id))
@@ -513,7 +513,7 @@ impl Agent {
             own_id,
             conservative_speed_m_s: self.conservative_speed_m_s,
             motion: self.get_motion(now),
-            zones: &self.build_zone_state(),
+            zones: &self.build_zone_state(now),
         };
         let result = context.check_detections(
             &mut self.scans.matcher,
@@ -559,22 +559,15 @@ impl Agent {
         self.tracker.limit_causes.record_check(now, None);
     }
 
-    fn list_admitted_zones(&self) -> Vec<ZoneId> {
-        Vec::from_iter(
-            self.robot
-                .get_grant()
-                .iter()
-                .flat_map(|grant| grant.zones.iter()),
-        )
-    }
-
-    fn build_zone_state(&self) -> ZoneState {
+    fn build_zone_state(&self, now: MonotonicTime) -> ZoneState {
         let (cluster, site) = (
             self.robot.get_trust_bundle().cluster,
             self.robot.get_site_id(),
         );
+        let zones = || self.robot.iter_admitted_zones(now);
         ZoneState {
-            admitted: self.list_admitted_zones(),
+            admitted: Vec::from_iter(zones().filter_map(|(zone, deadline)| deadline.is_none().then_some(zone))),
+ending: Vec::from_iter(zones().filter_map(|(zone, deadline)| Some((zone, deadline?)))),
             name_hashes: self.zone_names.get_name_hashes(cluster, site).cloned(),
             observe_only: self.reporter.is_observe_only,
         }
@@ -594,7 +587,7 @@ impl Agent {
         Update {
             motion: self.get_motion(now),
             peers: self.tracker.build_states(&self.robot, now),
-            zones: Some(self.build_zone_state()),
+            zones: Some(self.build_zone_state(now)),
             detections: Some(self.scans.state.clone().into()),
             conservative_speed_m_s: self.conservative_speed_m_s,
             slew_offset_us: self.slew_offset_us,
@@ -609,7 +602,7 @@ impl Agent {
             limit_reason: self.tracker.limit_causes.get_reason(now),
             epoch: self.robot.get_trust_bundle().epoch,
             site_version: self.robot.get_site_version(),
-            zones: self.list_admitted_zones(),
+            zones: Vec::from_iter(self.robot.iter_admitted_zones(now).map(|(zone, _)| zone)),
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             grant_table_version: self.robot.get_grant_table_version(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId};
 use qlease_robot::peer::{CONTACT_COUNT_MAX, ContactError, Proximity};
-use qlease_robot::{DistrustReason, MotionMode, PeerHandle, Robot};
+use qlease_robot::{DistrustReason, PeerHandle, Robot};
 
 use super::limit_causes::LimitCauses;
 use crate::protocol::PeerState;
@@ -351,12 +351,14 @@ fn build_peer_state(robot: &Robot, now: MonotonicTime, handle: PeerHandle) -> Pe
         Ok(lease) => lease,
         Err(reason) => return reason.into(),
     };
-    let reason = match robot.get_motion_mode(lease.valid_until) {
-        MotionMode::Normal { .. } => DistrustReason::NoKeyProof,
-        MotionMode::Conservative { .. } => DistrustReason::NoCertificate,
-    };
+    let reason = (robot.get_peer_lease(lease.valid_until, handle).err())
+        .filter(|reason| matches!(reason, DistrustReason::NoCertificate | DistrustReason::GrantEnded))
+        .unwrap_or(DistrustReason::NoKeyProof);
+    let is_ending = |(_, deadline): &(_, MonotonicTime)| *deadline < lease.valid_until;
+    let lasting_zones = lease.iter_zones().filter(|zone| !is_ending(zone));
     PeerState {
-        zones: lease.zones.iter().collect(),
+        zones: lasting_zones.map(|(zone, _)| zone).collect(),
+        ending_zones: lease.iter_zones().filter(is_ending).collect(),
         valid_until_us: lease.valid_until,
         reason,
         pose: None,

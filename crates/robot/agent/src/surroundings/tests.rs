@@ -11,6 +11,7 @@ const LEASE_DEADLINE: MonotonicTime = MonotonicTime(3000);
 
 fn create_zones() -> ZoneState {
     ZoneState {
+ending: Vec::new(),
         admitted: vec![ZoneId(0)],
         name_hashes: Some(["dock", "lift"].map(compute_zone_name_hash).into()),
         observe_only: false,
@@ -19,6 +20,7 @@ fn create_zones() -> ZoneState {
 
 fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
     let create_peer = |zone, deadline| PeerState {
+ending_zones: Vec::new(),
         pose: None,
         zones: vec![ZoneId(zone)],
         valid_until_us: MonotonicTime(deadline),

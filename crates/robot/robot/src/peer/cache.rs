@@ -9,7 +9,7 @@ use core::ops::{Index, IndexMut};
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use qlease_core::{Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion, ZoneSet};
+use qlease_core::{Admission, Digest, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use super::key::PairKey;
 
@@ -42,7 +42,7 @@ pub(super) enum GrantState {
     Verified {
         index: GrantIndex,
         version_byte: u8,
-        zones: ZoneSet,
+        admission: Admission,
         /// The site version of the proof.
         proven_in: SiteVersion,
     },

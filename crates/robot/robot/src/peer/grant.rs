@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use qlease_core::radio::Membership;
 use qlease_core::session::{SYNC_PERIOD_MAX, Shedding, TableReply, TableRequest};
-use qlease_core::{GrantIndex, GrantTable, RobotId, SiteVersion};
+use qlease_core::{Admission, GrantIndex, GrantTable, RobotId, SiteVersion};
 
 use super::cache::{GrantState, KeyState};
 use super::grant_table::{InvalidTable, TableFollower};
@@ -234,7 +234,7 @@ impl PeerSet {
             GrantState::Verified {
                 index: grant.index,
                 version_byte: grant.version as u8,
-                zones: grant.zones,
+                admission: Admission { zones: grant.zones, terms: grant.terms },
                 proven_in: membership.site_version,
             },
         );

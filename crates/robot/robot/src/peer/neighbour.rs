@@ -9,7 +9,7 @@ use core::time::Duration;
 use qlease_core::pose::{PairClock, PeerPose};
 use qlease_core::rate_limit::TokenBucket;
 use qlease_core::session::SYNC_PERIOD_MAX;
-use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime, ZoneSet};
+use qlease_core::{Admission, MonotonicTime, RobotId, SiteVersion, WallTime};
 use smallvec::SmallVec;
 
 use self::exchange::Exchange;
@@ -249,15 +249,15 @@ impl Neighbour {
         cache[self.entry?].key.get_pair_key()
     }
 
-    /// Returns the peer's zones if it has a verified grant and a fresh key proof (R9).
+    /// Returns the peer's zones and their terms if it has a verified grant and a fresh key proof (R9).
     #[inline]
     pub(super) fn get_zones<'a>(
         &self,
         cache: &'a PeerCache,
         now: MonotonicTime,
-    ) -> Result<&'a ZoneSet, DistrustReason> {
+    ) -> Result<&'a Admission, DistrustReason> {
         match self.get_grant(cache) {
-            GrantState::Verified { zones, .. } if now < self.proof_deadline => Ok(zones),
+            GrantState::Verified { admission, .. } if now < self.proof_deadline => Ok(admission),
             GrantState::Removed => Err(DistrustReason::GrantRemoved),
             GrantState::Verified { .. } if self.has_notice() => Err(DistrustReason::GrantRemoved),
             GrantState::Unknown if now < self.proof_deadline || self.has_notice() => {

@@ -146,7 +146,7 @@ impl PeerSet {
                 source.own_removal_time = context.now;
                 if self.is_lease_withdrawn() {
                     self.needs_renewal = true;
-                    context.view.set_valid_until(MonotonicTime::ZERO);
+                    context.view.shorten_certificate(MonotonicTime::ZERO);
                     context.outbox.push_event(Event::LeaseWithdrawn);
                 }
             }

@@ -116,7 +116,7 @@ impl Robot {
         handle: PeerHandle,
     ) -> Result<PeerLease<'_>, DistrustReason> {
         self.peers
-            .get_peer_lease(now, self.view.get_valid_until(), handle)
+            .get_peer_lease(now, self.view.get_certificate_deadline(), handle)
     }
 
     /// Computes the authenticator with which the peer can verify `payload`. The application

@@ -220,6 +220,7 @@ fn get_renewal_label(reason: ConservativeReason) -> &'static str {
         ConservativeReason::UnknownSite => "unknown_site",
         ConservativeReason::KeyMismatch => "key_mismatch",
         ConservativeReason::InvalidReply => "invalid_reply",
+        ConservativeReason::GrantEnded => "grant_ended",
         ConservativeReason::ExpiredOnArrival => "expired_on_arrival",
     }
 }
