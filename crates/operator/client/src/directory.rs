@@ -1,15 +1,15 @@
 //! Translates between the names that operators use and the IDs in decisions.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use qlease_config::CellName;
-use qlease_core::{Digest, RobotId, SiteId, ZoneId, ZoneSet};
+use qlease_core::{Digest, GrantTerms, RobotId, SiteId, WallTime, ZoneId, ZoneSet};
 use qlease_registry::{
     Command, Labels, Query, RobotRecord, RobotStatus, SiteDefinition, SiteSummary,
 };
 use serde::Serialize;
 
-use crate::{Client, ClientError, InputError};
+use crate::{Client, ClientError, InputError, format_time};
 
 /// The names of all sites and zones. Names never change, so a directory can only lack new ones.
 #[derive(Clone, Debug, Default)]
@@ -17,6 +17,8 @@ pub struct SiteDirectory {
     sites: HashMap<SiteId, SiteSummary>,
     /// The cell that descriptions name.
     pub(crate) cell: Option<CellName>,
+    /// The time at which descriptions judge the ends of grants, unless it is this machine's present.
+    pub time: Option<WallTime>,
 }
 
 /// A robot with names in place of IDs.
@@ -39,6 +41,23 @@ pub struct RobotView {
     pub labels: Labels,
     /// The hash of its public key, if it is enrolled.
     pub key_hash: Option<Digest>,
+    /// The terms of its grant.
+    #[serde(flatten)]
+    pub terms: TermsView,
+}
+
+/// [`GrantTerms`] with names, and times in RFC 3339 form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct TermsView {
+    /// The end of the grant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub until: Option<String>,
+    /// The end of each admission that has one of its own, by zone.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub zones_until: BTreeMap<String, String>,
+    /// Whether a fleet proxy holds the grant for a vehicle without an agent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub proxied: bool,
 }
 
 impl Client {
@@ -70,6 +89,7 @@ impl FromIterator<SiteSummary> for SiteDirectory {
         Self {
             sites: sites.into_iter().map(|site| (site.id, site)).collect(),
             cell: None,
+            time: None,
         }
     }
 }
@@ -142,13 +162,30 @@ impl SiteDirectory {
         zones.iter().map(get_name).collect()
     }
 
+    /// Returns the time at which descriptions judge the ends of grants.
+    pub fn get_time(&self) -> WallTime {
+        self.time.unwrap_or_else(qlease_clock::read_wall_time)
+    }
+
+    pub(crate) fn create_terms_view(&self, site_id: SiteId, terms: &GrantTerms) -> TermsView {
+        let zone_ends = terms.get_zone_ends().iter().flat_map(|(end, zones)| {
+            let names = self.get_zone_names(Some(site_id), zones).into_iter();
+            names.map(|name| (name, format_time(*end)))
+        });
+        TermsView {
+            until: terms.get_end().map(format_time),
+            zones_until: zone_ends.collect(),
+            proxied: terms.is_proxied(),
+        }
+    }
+
     /// Replaces the IDs in `record` with names.
     pub fn describe_robot(&self, robot_id: &RobotId, record: &RobotRecord) -> RobotView {
         let enrolment = record.enrolment.as_ref();
         let site_id = enrolment.map(|enrolment| enrolment.site_id);
         RobotView {
             id: robot_id.clone(),
-            status: record.status,
+            status: record.get_status_at(self.get_time()),
             version: record.version,
             cell: self.cell.clone(),
             site: site_id.map(|site_id| self.get_site_name(site_id)),
@@ -159,6 +196,9 @@ impl SiteDirectory {
                 .map(|enrolment| enrolment.labels.clone())
                 .unwrap_or_default(),
             key_hash: enrolment.map(|enrolment| enrolment.key_hash),
+            terms: enrolment.map_or_else(TermsView::default, |enrolment| {
+                self.create_terms_view(enrolment.site_id, &enrolment.terms)
+            }),
         }
     }
 }

@@ -132,6 +132,14 @@ impl ClientError {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message describes its variant and fields")]
 pub enum InputError {
+    #[error(
+        "end time {0:?} is invalid, expected an RFC 3339 time with its offset, a UTC date such as 2027-03-31, a duration such as 90d, or never"
+    )]
+    InvalidEnd(String),
+    #[error("end time {end} is not after the present time {now}")]
+    PastEnd { end: String, now: String },
+    #[error("{}", qlease_registry::EntryError::TooManyZoneEnds)]
+    TooManyZoneEnds,
     #[error("site {0:?} does not exist")]
     UnknownSite(String),
     #[error("zone {zone:?} does not exist in site {site:?}")]

@@ -198,6 +198,14 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
             "The robot has moved to another cell.",
             "Explain it with a configuration of all cells, and without --cell.",
         ),
+        RobotStatus::Expired => Finding::new(
+            "expired",
+            format!(
+                "The robot's grant ended at {}, so it is slow and untrusted.",
+                robot.terms.until.as_ref()?
+            ),
+            format!("To extend it, run `qlease robot set-end {robot_id} --until TIME`."),
+        ),
         RobotStatus::Active if robot.zones.is_empty() => Finding::new(
             "no_zones",
             "The robot is admitted to no zone, so no peer trusts it.",
@@ -223,7 +231,7 @@ fn explain_attestation(robot: &RobotView, health: &ClusterHealth) -> Option<Find
 }
 
 fn explain_cloned_key(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding> {
-    let first_step = if robot.status == RobotStatus::Active {
+    let first_step = if matches!(robot.status, RobotStatus::Active | RobotStatus::Expired) {
         "Revoke the robot. "
     } else {
         ""
@@ -327,7 +335,9 @@ fn get_renewal_remedy(reason: ConservativeReason) -> &'static str {
         ConservativeReason::InvalidReply => {
             "Compare the robot's trust bundle with `qlease cluster export-bundle`."
         }
-        ConservativeReason::GrantEnded => EXTENSION_STEP,
+        ConservativeReason::GrantEnded => {
+            "Extend the grant with `qlease robot set-end`, or check the robot's clock."
+        }
         ConservativeReason::ExpiredOnArrival => "Check the robot's clock.",
     }
 }

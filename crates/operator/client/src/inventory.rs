@@ -2,23 +2,27 @@
 
 mod csv_reader;
 mod csv_writer;
+mod dates;
 mod import;
 mod retired_keys;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
-use qlease_core::{Digest, RobotId, SiteId, ZoneSet};
-use qlease_registry::{Labels, RobotAction, RobotChange, RobotStatus, SiteSummary};
+use qlease_core::{Admission, Digest, GrantTerms, RobotId, SiteId, WallTime, ZoneSet};
+use qlease_registry::{Enrolment, Labels, RobotAction, RobotChange, RobotStatus, SiteSummary};
 use serde::Serialize;
 use unicode_normalization::UnicodeNormalization;
 
-pub use self::csv_reader::{CSV_SIZE_MAX, CsvError, decode_text, parse_inventory};
+pub use self::csv_reader::{
+    CSV_SIZE_MAX, CsvError, decode_text, parse_dated_inventory, parse_inventory,
+};
 pub(crate) use self::csv_reader::{
     DELIMITERS, PREAMBLE_ROW_COUNT_MAX, normalize_column_name, read_records,
 };
-pub(crate) use self::csv_writer::{AUDIT_HEADER, CELL_COLUMN, INVENTORY_HEADER};
+pub(crate) use self::csv_writer::{AUDIT_HEADER, CELL_COLUMN, INVENTORY_HEADER, TERMS_HEADER};
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
+pub use self::dates::{DateOptions, DateOrder, find_time_zone};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
 use crate::{InputError, SiteDirectory};
 
@@ -59,6 +63,19 @@ pub struct NamedEnrolment {
     pub zones: Vec<String>,
     /// The labels, or `None` if the file has no such column.
     pub labels: Option<Labels>,
+    /// The terms of the grant.
+    pub terms: NamedTerms,
+}
+
+/// The terms of a row. A value is `None` if the file has no such column, and then stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NamedTerms {
+    /// The end of the grant.
+    pub until: Option<Option<WallTime>>,
+    /// The zones that have an end of their own.
+    pub zones_until: Option<Vec<(String, WallTime)>>,
+    /// The mark of a proxied vehicle.
+    pub is_proxied: Option<bool>,
 }
 
 impl NamedEnrolment {
@@ -69,14 +86,37 @@ impl NamedEnrolment {
         (sites.find_site(&self.site)).or_else(|_| sites.find_site(&compose_text(&self.site)))
     }
 
-    /// Finds each name as written, or else in composed form. A stored name can be in any form.
-    fn find_grant(&self, sites: &SiteDirectory) -> Result<(SiteId, ZoneSet), InputError> {
-        let site = self.find_site(sites)?;
-        let zone_ids = self.zones.iter().map(|name| {
-            (sites.find_zone(site.id, name))
-                .or_else(|_| sites.find_zone(site.id, &compose_text(name)))
+    /// Returns the site, the zones, and the terms that the row makes of the `current` ones. Finds each
+    /// name as written, or else in composed form. A stored name can be in any form.
+    fn find_grant(
+        &self,
+        sites: &SiteDirectory,
+        current: Option<&Enrolment>,
+    ) -> Result<(SiteId, Admission), InputError> {
+        let site_id = self.find_site(sites)?.id;
+        let find_zone = |name: &String| {
+            (sites.find_zone(site_id, name))
+                .or_else(|_| sites.find_zone(site_id, &compose_text(name)))
+        };
+        let zones: ZoneSet = self.zones.iter().map(find_zone).collect::<Result<_, _>>()?;
+        let mut terms = current.map_or_else(GrantTerms::default, |current| {
+            let keeps_zone_ends = current.site_id == site_id && self.terms.zones_until.is_none();
+            (current.terms.clone()).retain_zone_ends(|zone| keeps_zone_ends && zones.contains(zone))
         });
-        Ok((site.id, zone_ids.collect::<Result<_, _>>()?))
+        if let Some(end) = self.terms.until {
+            terms = terms.with_end(end);
+        }
+        if let Some(is_proxied) = self.terms.is_proxied {
+            terms = terms.with_proxied(is_proxied);
+        }
+        for (name, end) in self.terms.zones_until.iter().flatten() {
+            terms = terms.with_zone_end(&ZoneSet::from_iter([find_zone(name)?]), Some(*end));
+        }
+        let terms = terms.retain_zone_ends(|zone| zones.contains(zone));
+        if terms.is_too_large() {
+            return Err(InputError::TooManyZoneEnds);
+        }
+        Ok((site_id, Admission { zones, terms }))
     }
 }
 
@@ -115,12 +155,12 @@ fn plan_creation(
 ) -> Result<Vec<RobotChange>, InputError> {
     let mut actions = Vec::new();
     if let Some(enrolment) = enrolment {
-        let (site_id, zones) = enrolment.find_grant(sites)?;
+        let (site_id, admission) = enrolment.find_grant(sites, None)?;
         actions.push(RobotAction::Enrol {
             expected_version,
             key_hash: enrolment.key_hash,
             site_id,
-            admission: zones.into(),
+            admission,
             labels: enrolment.labels.clone().unwrap_or_default(),
         });
         actions.extend(get_removal_action(status));
@@ -138,7 +178,7 @@ fn get_removal_action(status: RobotStatus) -> Option<RobotAction> {
             Some(RobotAction::Revoke)
         }
         RobotStatus::Retired => Some(RobotAction::Retire),
-        RobotStatus::Active | RobotStatus::Unenrolled => None,
+        RobotStatus::Active | RobotStatus::Expired | RobotStatus::Unenrolled => None,
     }
 }
 

@@ -10,7 +10,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_config::{HostAddress, JoinTokenFile};
 use qlease_core::join::JoinSecret;
 use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{Digest, RobotId};
+use qlease_core::{Admission, Digest, GrantTerms, RobotId};
 use qlease_registry::{
     Command, EntryError, JoinToken, JoinTokenRecord, Labels, Outcome, Query, QueryResult,
     SignedDecision,
@@ -64,6 +64,9 @@ pub struct TokenTerms {
     pub zones: Vec<String>,
     pub labels: Labels,
     pub lifetime: Duration,
+    /// The end of the grants.
+    pub until: Option<crate::EndTime>,
+    pub is_proxied: bool,
     pub robot_count_max: u32,
 }
 
@@ -78,6 +81,9 @@ pub struct TokenView {
     pub zones: Vec<String>,
     /// Their labels.
     pub labels: Labels,
+    /// The terms of their grants.
+    #[serde(flatten)]
+    pub terms: crate::TermsView,
     /// The expiry in RFC 3339 form.
     pub expires_at: String,
     /// The most robots that it enrols.
@@ -122,11 +128,17 @@ impl Client {
             .filter(|published| !published.is_empty())
             .or_else(|| self.gateways.get(&terms.site).cloned())
             .ok_or_else(|| JoinError::NoGateways(terms.site.clone()))?;
+        let end = self.resolve_end(terms.until.as_ref()).await?;
+        let grant_terms = GrantTerms::default()
+            .with_end(end)
+            .with_proxied(terms.is_proxied);
         let salt = generate_random_bytes();
         let file = JoinTokenFile {
             site: terms.site,
             gateways,
-            expiry: qlease_clock::read_wall_time() + terms.lifetime,
+            // A later approval would enrol a robot that nobody trusts.
+            expiry: (qlease_clock::read_wall_time() + terms.lifetime)
+                .min(end.unwrap_or(qlease_core::WallTime::MAX)),
             secret: self.derive_secret(salt),
             bundle: self.get_trust_bundle().as_ref().clone(),
         };
@@ -134,7 +146,10 @@ impl Client {
             id: file.secret.compute_token_id(),
             salt,
             site_id,
-            admission: zones.into(),
+            admission: Admission {
+                zones,
+                terms: grant_terms,
+            },
             labels: terms.labels,
             expiry: file.expiry,
             robot_count_max: terms.robot_count_max,
@@ -243,6 +258,7 @@ fn describe_token(sites: &SiteDirectory, record: JoinTokenRecord) -> TokenView {
         site: sites.get_site_name(token.site_id),
         zones: sites.get_zone_names(Some(token.site_id), &token.admission.zones),
         labels: token.labels.clone(),
+        terms: sites.create_terms_view(token.site_id, &token.admission.terms),
         expires_at: format_time(token.expiry),
         count: token.robot_count_max,
         used_count: record.used_count,

@@ -286,11 +286,20 @@ impl Client {
                 transfers: BTreeMap::new(),
             });
         }
-        let (Selection { sites, mut robots }, role) = tokio::try_join!(
+        let (
+            Selection {
+                mut sites,
+                mut robots,
+            },
+            role,
+        ) = tokio::try_join!(
             self.select_targets(given_robots, selector, &mut plan),
             self.get_preview_role(operation)
         )?;
         plan.exclude_label_case_variants(&mut robots, &selector.labels);
+        if operation.has_end() && sites.time.is_none() {
+            sites.time = Some(self.read_corrected_time().await);
+        }
         match operation {
             RobotOperation::Reinstate => {
                 if selector.ids.is_empty() {
@@ -351,7 +360,7 @@ impl Client {
                     .map(|site_id| format!(" in site {}", sites.get_site_name(site_id)));
                 let message = format!(
                     "another condition excludes this robot, which is {}{}",
-                    record.status,
+                    record.get_status_at(sites.get_time()),
                     location.unwrap_or_default()
                 );
                 plan.add_unapplied_id(&robot_id, UnappliedCause::Excluded, message);

@@ -7,15 +7,17 @@ mod notes;
 mod spelling;
 
 use futures::future::join_all;
-use qlease_core::{Digest, RobotId, ZoneSet};
-use qlease_registry::{DecisionDigest, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus};
+use qlease_core::{Admission, Digest, GrantTerms, RobotId, WallTime, ZoneSet};
+use qlease_registry::{
+    DecisionDigest, Enrolment, Labels, RobotAction, RobotFilter, RobotRecord, RobotStatus,
+};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub(crate) use self::lookup::Lookup;
 use crate::fleet::{FleetReader, RecordScope};
 use crate::input::deserialize_labels;
-use crate::{ChangePlan, Client, ClientError, InputError, RobotView, SiteDirectory};
+use crate::{ChangePlan, Client, ClientError, EndTime, InputError, RobotView, SiteDirectory};
 
 /// Conditions that a robot must meet, all of them. The default value selects every robot.
 ///
@@ -52,6 +54,9 @@ pub struct Selector {
     /// Revocations, of which at least one covers the robot.
     #[serde(deserialize_with = "deserialize_condition")]
     pub revoked_by: Vec<DecisionDigest>,
+    /// A time by which the robot's grant, or one of its admissions, ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ends_by: Option<EndTime>,
 }
 
 fn deserialize_condition<'de, D, T>(deserializer: D) -> Result<T, D::Error>
@@ -100,8 +105,19 @@ pub struct RobotViewPage {
 #[serde(tag = "action", rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`RobotAction` describes each variant")]
 pub enum RobotOperation {
+    /// Admits to `zones` until `until`, or without an end of their own.
     Admit {
         zones: Vec<String>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        until: Option<EndTime>,
+    },
+    /// Replaces the end of the whole grant.
+    SetEnd {
+        until: EndTime,
+    },
+    /// Sets or clears the mark of a proxied vehicle.
+    SetProxied {
+        proxied: bool,
     },
     RemoveZones {
         zones: Vec<String>,
@@ -172,10 +188,10 @@ impl Client {
             robots.truncate(limit);
             (robots, next_cursor)
         };
-        let robots = self
-            .filter_by_revocation(robots, &selector.revoked_by)
-            .await?;
-        Ok((Selection { sites, robots }, next_cursor))
+        Ok((
+            self.finish_selection(sites, robots, selector).await?,
+            next_cursor,
+        ))
     }
 
     /// Returns the `robots` that meet the conditions of `selector` other than its IDs.
@@ -188,6 +204,24 @@ impl Client {
         let filter = selector.create_filter(&sites)?;
         let is_match = filter.create_predicate();
         robots.retain(|(robot_id, record)| is_match(robot_id, record));
+        self.finish_selection(sites, robots, selector).await
+    }
+
+    /// Applies the conditions that [`Selector::create_filter`] omits.
+    async fn finish_selection(
+        &self,
+        mut sites: SiteDirectory,
+        mut robots: Vec<(RobotId, RobotRecord)>,
+        selector: &Selector,
+    ) -> Result<Selection, ClientError> {
+        let mut enrolments = robots.iter().flat_map(|(_, record)| &record.enrolment);
+        if sites.time.is_none()
+            && enrolments.any(|enrolment| enrolment.terms.get_first_end().is_some())
+        {
+            sites.time = Some(self.read_corrected_time().await);
+        }
+        let is_match = selector.create_end_predicate(sites.get_time());
+        robots.retain(|(_, record)| is_match(record));
         let robots = (self.filter_by_revocation(robots, &selector.revoked_by)).await?;
         Ok(Selection { sites, robots })
     }
@@ -284,6 +318,7 @@ impl Selector {
             status,
             search,
             revoked_by,
+            ends_by,
         } = self;
         site.is_none()
             && zones.is_empty()
@@ -291,9 +326,22 @@ impl Selector {
             && status.is_none()
             && search.is_empty()
             && revoked_by.is_empty()
+            && ends_by.is_none()
     }
 
-    /// Resolves the names. The filter omits `ids` and `revoked_by`.
+    /// Creates the predicate of the conditions that depend on the time `now`.
+    pub fn create_end_predicate(&self, now: WallTime) -> impl Fn(&RobotRecord) -> bool + use<> {
+        let status = self.status;
+        let latest_end =
+            (self.ends_by.as_ref()).map(|time| time.resolve(now).unwrap_or(WallTime::MAX));
+        move |record| {
+            let find_end = || record.enrolment.as_ref()?.terms.get_first_end();
+            status.is_none_or(|status| status == record.get_status_at(now))
+                && latest_end.is_none_or(|latest| find_end().is_some_and(|end| end <= latest))
+        }
+    }
+
+    /// Resolves the names. The filter omits `ids`, `revoked_by` and [`Self::create_end_predicate`].
     pub fn create_filter(&self, sites: &SiteDirectory) -> Result<RobotFilter, InputError> {
         let (site_id, zones) = match &self.site {
             Some(name) => {
@@ -307,8 +355,11 @@ impl Selector {
             site_id,
             zones,
             labels: self.labels.clone(),
-            status: self
-                .status
+            status: (self.status)
+                .map(|status| match status {
+                    RobotStatus::Expired => RobotStatus::Active,
+                    _ => status,
+                })
                 .or((!self.revoked_by.is_empty()).then_some(RobotStatus::Revoked)),
             id_substring: self.search.clone(),
         })
@@ -331,10 +382,18 @@ impl RobotOperation {
         matches!(self, Self::Revoke | Self::RemoveZones { .. } | Self::Retire)
     }
 
+    /// Returns whether the entries depend on the present time.
+    pub(crate) fn has_end(&self) -> bool {
+        matches!(
+            self,
+            Self::Admit { until: Some(_), .. } | Self::SetEnd { .. }
+        )
+    }
+
     /// Returns whether the operation could change no robot.
     pub(crate) fn is_empty(&self) -> bool {
         match self {
-            Self::Admit { zones } | Self::RemoveZones { zones } => zones.is_empty(),
+            Self::Admit { zones, .. } | Self::RemoveZones { zones } => zones.is_empty(),
             Self::UpdateLabels { labels, remove } => {
                 *labels == Labels::default() && remove.is_empty()
             }
@@ -357,15 +416,31 @@ impl RobotOperation {
                 .as_ref()
                 .ok_or_else(|| InputError::NotEnrolled(robot_id.clone()))
         };
+        let replace_terms = |update: &dyn Fn(GrantTerms) -> GrantTerms| {
+            get_enrolment().map(|enrolment| RobotAction::SetAdmission {
+                expected_version,
+                site_id: enrolment.site_id,
+                admission: Admission {
+                    zones: enrolment.zones.clone(),
+                    terms: update(enrolment.terms.clone()),
+                },
+            })
+        };
         Ok(match self {
-            Self::Admit { zones } => {
-                let site_id = get_enrolment()?.site_id;
-                RobotAction::Admit {
-                    site_id,
-                    expected_version,
-                    admission: sites.find_zones(site_id, zones)?.into(),
-                }
+            Self::Admit { zones, until } => {
+                let (enrolment, now) = (get_enrolment()?, sites.get_time());
+                let zones = sites.find_zones(enrolment.site_id, zones)?;
+                let end = until
+                    .as_ref()
+                    .map_or(Ok(None), |until| until.resolve_future(now))?;
+                let terms = GrantTerms::default().with_zone_end(&zones, end);
+                plan_admission(record, enrolment, Admission { zones, terms }, now)
             }
+            Self::SetEnd { until } => {
+                let end = until.resolve_future(sites.get_time())?;
+                replace_terms(&|terms| terms.with_end(end))?
+            }
+            Self::SetProxied { proxied } => replace_terms(&|terms| terms.with_proxied(*proxied))?,
             Self::RemoveZones { zones } => {
                 let site_id = get_enrolment()?.site_id;
                 RobotAction::RemoveZones {
@@ -399,5 +474,39 @@ impl RobotOperation {
                 labels: labels.clone(),
             },
         })
+    }
+}
+
+/// Plans `admission`. If the grant has no room for its end, the admissions that ended by `now` go.
+fn plan_admission(
+    record: &RobotRecord,
+    enrolment: &Enrolment,
+    admission: Admission,
+    now: WallTime,
+) -> RobotAction {
+    let (expected_version, site_id) = (record.version, enrolment.site_id);
+    let mut result = enrolment.to_admission().add_zones(&admission);
+    if !result.terms.is_too_large() || record.status != RobotStatus::Active {
+        return RobotAction::Admit {
+            expected_version,
+            site_id,
+            admission,
+        };
+    }
+    let ended = result
+        .terms
+        .get_zone_ends()
+        .iter()
+        .filter(|(end, _)| *end <= now);
+    ended
+        .flat_map(|(_, zones)| zones.iter())
+        .for_each(|zone| result.zones.remove(zone));
+    result.terms = result
+        .terms
+        .retain_zone_ends(|zone| result.zones.contains(zone));
+    RobotAction::SetAdmission {
+        expected_version,
+        site_id,
+        admission: result,
     }
 }

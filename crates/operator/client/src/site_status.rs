@@ -95,7 +95,7 @@ impl Sum for ModeCounts {
 impl SiteStatus {
     /// Returns the mode of `robot`, whose status in the registry is `status`.
     pub fn get_mode(&self, robot: &RobotId, status: RobotStatus) -> ReportedMode {
-        let has_grant = status == RobotStatus::Active;
+        let has_grant = matches!(status, RobotStatus::Active | RobotStatus::Expired);
         let report = self
             .robots
             .get(robot)

@@ -71,6 +71,12 @@ impl GrantTerms {
             .min()
     }
 
+    /// Returns the earliest end of the grant or of any zone.
+    pub fn get_first_end(&self) -> Option<WallTime> {
+        let zone_end = self.get_zone_ends().first().map(|(end, _)| *end);
+        zone_end.into_iter().chain(self.get_end()).min()
+    }
+
     /// Returns the zones that have an end of their own, by ascending end.
     pub fn get_zone_ends(&self) -> &[(WallTime, ZoneSet)] {
         self.0.as_ref().map_or(&[], |values| &values.zone_ends)

@@ -4,7 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
-use qlease_core::{Admission, Digest, Grant, GrantIndex, GrantTerms, RobotId, SiteId, ZoneSet};
+use qlease_core::{
+    Admission, Digest, Grant, GrantIndex, GrantTerms, RobotId, SiteId, WallTime, ZoneSet,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Labels, RobotAction};
@@ -50,6 +52,8 @@ pub enum RobotStatus {
     Incoming,
     /// The robot has moved to another cell, and can return.
     Departed,
+    /// The robot's grant has ended (R15). A record never has it: see [`RobotRecord::get_status_at`].
+    Expired,
 }
 
 /// The key and placement of an enrolled robot. A revoked robot keeps them.
@@ -125,6 +129,15 @@ impl RobotRecord {
     /// Returns the robot's site, if it is enrolled.
     pub fn get_site_id(&self) -> Option<SiteId> {
         self.enrolment.as_ref().map(|enrolment| enrolment.site_id)
+    }
+
+    /// Returns the status that operators see at `time`.
+    pub fn get_status_at(&self, time: WallTime) -> RobotStatus {
+        let end = (self.get_active_enrolment()).and_then(|enrolment| enrolment.terms.get_end());
+        match end {
+            Some(end) if end <= time => RobotStatus::Expired,
+            _ => self.status,
+        }
     }
 
     /// Returns the enrolment if the robot has a grant.
@@ -262,6 +275,7 @@ impl RobotStatus {
             Self::Retired => "retired",
             Self::Incoming => "incoming",
             Self::Departed => "departed",
+            Self::Expired => "expired",
         }
     }
 }
@@ -275,7 +289,7 @@ impl fmt::Display for RobotStatus {
 /// Text is not the name of a [`RobotStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "status is {0:?}, expected active, revoked, retired or unenrolled, or with cells incoming or departed"
+    "status is {0:?}, expected active, expired, revoked, retired or unenrolled, or with cells incoming or departed"
 )]
 pub struct UnknownStatusError(String);
 
@@ -290,6 +304,7 @@ impl FromStr for RobotStatus {
             Self::Unenrolled,
             Self::Incoming,
             Self::Departed,
+            Self::Expired,
         ]
         .into_iter()
         .find(|status| status.get_name().eq_ignore_ascii_case(text))

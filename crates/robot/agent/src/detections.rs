@@ -186,7 +186,9 @@ impl CheckContext<'_> {
             let mut verdicts = zones
                 .iter()
                 .map(|zone| self.check_peer(Some(peer), Some(zone)));
-            verdicts.try_fold(MonotonicTime::MAX, |deadline, verdict| Ok(deadline.min(verdict?)))
+            verdicts.try_fold(MonotonicTime::MAX, |deadline, verdict| {
+                Ok(deadline.min(verdict?))
+            })
         };
         let peers = peers.filter_map(|(robot_id, peer)| Some(((robot_id, peer), peer.pose?)));
         let matches = match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
@@ -200,7 +202,9 @@ impl CheckContext<'_> {
             (Some(reason), _) => Some(LimitReason::Motion(reason)),
             _ if !scan.is_current(self.now) => Some(LimitReason::StaleScan),
             (None, Err(reason)) => Some(*reason),
-            (None, Ok(_)) => own_deadline.is_none().then_some(LimitReason::ZoneNotAdmitted),
+            (None, Ok(_)) => own_deadline
+                .is_none()
+                .then_some(LimitReason::ZoneNotAdmitted),
         };
         let has_cause = reason.is_some() || matches.iter().any(|entry| entry.is_limiting);
         let limit = (has_cause && !self.zones.observe_only).then_some(self.conservative_speed_m_s);
@@ -212,10 +216,13 @@ impl CheckContext<'_> {
         let trusted = matches.iter().filter(|entry| entry.reason.is_none());
         Ok(DetectionResult {
             speed_limit_m_s: self.motion.speed_limit_m_s.or(limit),
-            valid_until_us: trusted.map(|entry| entry.valid_until).chain(own_deadline).fold(
-                self.motion.valid_until_us.min(scan_time + SCAN_AGE_MAX),
-                Ord::min,
-            ),
+            valid_until_us: trusted
+                .map(|entry| entry.valid_until)
+                .chain(own_deadline)
+                .fold(
+                    self.motion.valid_until_us.min(scan_time + SCAN_AGE_MAX),
+                    Ord::min,
+                ),
             matches,
             reason,
         })

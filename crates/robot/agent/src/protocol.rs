@@ -312,7 +312,9 @@ pub(crate) fn find_zone_deadline(
     if zones.binary_search(&zone).is_ok() {
         return Some(MonotonicTime::MAX);
     }
-    let index = ending_zones.binary_search_by_key(&zone, |(zone, _)| *zone).ok()?;
+    let index = ending_zones
+        .binary_search_by_key(&zone, |(zone, _)| *zone)
+        .ok()?;
     Some(ending_zones[index].1).filter(|deadline| now < *deadline)
 }
 
@@ -320,7 +322,7 @@ impl From<DistrustReason> for PeerState {
     fn from(reason: DistrustReason) -> Self {
         Self {
             zones: Vec::new(),
-ending_zones: Vec::new(),
+            ending_zones: Vec::new(),
             valid_until_us: MonotonicTime::ZERO,
             reason,
             pose: None,

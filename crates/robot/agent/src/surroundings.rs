@@ -8,7 +8,9 @@ use qlease_core::{Digest, MonotonicTime, RobotId, ZoneId};
 use qlease_robot::{DistrustReason, Verdict};
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::{ErrorCode, Motion, MotionReason, PeerState, RequestError, find_zone_deadline};
+use crate::protocol::{
+    ErrorCode, Motion, MotionReason, PeerState, RequestError, find_zone_deadline,
+};
 
 /// The most entries in `neighbours` and `approaching` together. That many IDs fit one request.
 pub const SENSED_ROBOT_COUNT_MAX: usize = 1024;

@@ -522,7 +522,7 @@ impl RenewalClient {
             return Ok(LeaseChange {
                 valid_until: MonotonicTime::ZERO,
                 issue_time,
-expiry: certificate.get_expiry(),
+                expiry: certificate.get_expiry(),
                 site_change,
             });
         };
@@ -543,7 +543,7 @@ expiry: certificate.get_expiry(),
         Ok(LeaseChange {
             valid_until,
             issue_time,
-expiry: certificate.get_expiry(),
+            expiry: certificate.get_expiry(),
             site_change,
         })
     }

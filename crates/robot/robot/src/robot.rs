@@ -293,12 +293,21 @@ impl Robot {
 
     /// Iterates over the zones of that grant whose own end has not passed at `now` (R15). One that ends
     /// before the newest lease has its deadline.
-    pub fn iter_admitted_zones(&self, now: MonotonicTime) -> impl Iterator<Item = (ZoneId, Option<MonotonicTime>)> {
-        let (certificate, lease_deadline) = (self.view.get_certificate_deadline(), self.view.get_lease_deadline());
+    pub fn iter_admitted_zones(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (ZoneId, Option<MonotonicTime>)> {
+        let (certificate, lease_deadline) = (
+            self.view.get_certificate_deadline(),
+            self.view.get_lease_deadline(),
+        );
         let zones = self.get_grant().into_iter().flat_map(move |grant| {
             grant.zones.iter().map(move |zone| {
                 let deadline = certificate.limit_to(grant.terms.get_zone_end(zone));
-                (zone, Some(deadline).filter(|deadline| *deadline < lease_deadline))
+                (
+                    zone,
+                    Some(deadline).filter(|deadline| *deadline < lease_deadline),
+                )
             })
         });
         zones.filter(move |(_, deadline)| deadline.is_none_or(|deadline| now < deadline))

@@ -59,10 +59,12 @@ impl CertificateDeadline {
 impl PeerLease<'_> {
     /// Iterates over the zones in which the peer is trusted, each with its deadline.
     pub fn iter_zones(self) -> impl Iterator<Item = (ZoneId, MonotonicTime)> {
-        self.zones.iter().filter_map(move |zone| match self.check_zone(zone) {
-            Verdict::Trusted { valid_until } => Some((zone, valid_until)),
-            Verdict::Untrusted(_) => None,
-        })
+        self.zones
+            .iter()
+            .filter_map(move |zone| match self.check_zone(zone) {
+                Verdict::Trusted { valid_until } => Some((zone, valid_until)),
+                Verdict::Untrusted(_) => None,
+            })
     }
 
     /// Returns the verdict for `zone`.

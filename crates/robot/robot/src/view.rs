@@ -81,7 +81,8 @@ impl SiteView {
     #[inline]
     pub(crate) fn get_lease_deadline(&self) -> MonotonicTime {
         let membership = self.membership.as_ref();
-        self.certificate.limit_to(membership.and_then(|own| own.grant.terms.get_end()))
+        self.certificate
+            .limit_to(membership.and_then(|own| own.grant.terms.get_end()))
     }
 
     /// Returns whether only the end of the robot's own grant leaves it without a lease at `now`.
@@ -91,7 +92,10 @@ impl SiteView {
 
     /// Records a certificate that ends at `expiry`, and on the robot's clock at `valid_until`.
     pub(crate) fn set_certificate(&mut self, expiry: WallTime, valid_until: MonotonicTime) {
-        self.certificate = CertificateDeadline { expiry, valid_until };
+        self.certificate = CertificateDeadline {
+            expiry,
+            valid_until,
+        };
     }
 
     pub(crate) fn shorten_certificate(&mut self, valid_until: MonotonicTime) {

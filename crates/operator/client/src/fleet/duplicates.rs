@@ -61,7 +61,9 @@ impl Duplicate {
         }
         let create_duplicate =
             |kind, value: &dyn ToString, robots: Vec<&RobotView>, cells: Vec<_>| {
-                let is_active = (robots.iter()).any(|robot| robot.status == RobotStatus::Active);
+                let is_active = (robots.iter()).any(|robot| {
+                    matches!(robot.status, RobotStatus::Active | RobotStatus::Expired)
+                });
                 (is_active && robots.len() + cells.len() > 1).then(|| Self {
                     kind,
                     value: value.to_string(),

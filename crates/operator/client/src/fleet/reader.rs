@@ -373,6 +373,6 @@ pub(super) fn rank_record(record: &RobotRecord) -> u8 {
         RobotStatus::Incoming => 3,
         RobotStatus::Retired => 4,
         RobotStatus::Revoked => 5,
-        RobotStatus::Active => 6,
+        RobotStatus::Active | RobotStatus::Expired => 6,
     }
 }

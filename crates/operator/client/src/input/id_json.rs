@@ -9,8 +9,19 @@ use super::id_rows::{Column, IdList, Row, RowContent};
 use super::id_table::find_column;
 
 /// The fields of a robot in qlease's own output, of which the first three are always present.
-const ROBOT_FIELDS: [&str; 9] = [
-    "id", "status", "version", "site", "zones", "labels", "key_hash", "mode", "cell",
+const ROBOT_FIELDS: [&str; 12] = [
+    "id",
+    "status",
+    "version",
+    "site",
+    "zones",
+    "labels",
+    "key_hash",
+    "mode",
+    "cell",
+    "until",
+    "zones_until",
+    "proxied",
 ];
 /// The same for an entry in the report of a change.
 const ENTRY_FIELDS: [&str; 6] = ["id", "action", "result", "version", "error", "cell"];

@@ -7,7 +7,7 @@ use qlease_registry::{RobotAction, RobotStatus};
 use super::id_rows::{Column, FreeCells, IdList, Row, RowContent};
 use super::words::{clean_word, has_digit, is_blank, is_mistyped_id, resembles_id, scan_words};
 use crate::inventory::{
-    AUDIT_HEADER, CELL_COLUMN, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX,
+    AUDIT_HEADER, CELL_COLUMN, DELIMITERS, INVENTORY_HEADER, PREAMBLE_ROW_COUNT_MAX, TERMS_HEADER,
     normalize_column_name, read_records,
 };
 
@@ -165,20 +165,21 @@ impl Table {
                 name.is_empty() || name == CELL_COLUMN || header.iter().any(|own| own == name)
             })
         };
-        let (header, id_index) =
-            if has_only(&INVENTORY_HEADER) && find_column(names(), "keyhash").is_some() {
-                (Some(first_row), find_column(names(), "id")?)
-            } else if has_only(&AUDIT_HEADER)
-                && ["action", "digest"]
-                    .iter()
-                    .all(|name| find_column(names(), name).is_some())
-            {
-                (Some(first_row), find_column(names(), "target")?)
-            } else if first_row.len() == INVENTORY_HEADER.len() && has_key_hash(&first_row) {
-                (None, 0)
-            } else {
-                return None;
-            };
+        let (header, id_index) = if has_only(&[&INVENTORY_HEADER[..], &TERMS_HEADER].concat())
+            && find_column(names(), "keyhash").is_some()
+        {
+            (Some(first_row), find_column(names(), "id")?)
+        } else if has_only(&AUDIT_HEADER)
+            && ["action", "digest"]
+                .iter()
+                .all(|name| find_column(names(), name).is_some())
+        {
+            (Some(first_row), find_column(names(), "target")?)
+        } else if first_row.len() == INVENTORY_HEADER.len() && has_key_hash(&first_row) {
+            (None, 0)
+        } else {
+            return None;
+        };
         Some(Layout {
             title_count: 0,
             header,
@@ -277,6 +278,9 @@ impl Layout {
             "status" => cell.parse::<RobotStatus>().is_err(),
             "labels" => !cell.contains('='),
             "keyhash" => !has_digit(cell),
+            "until" => cell.parse::<jiff::Timestamp>().is_err(),
+            "zonesuntil" => !cell.contains('='),
+            "proxied" => cell.to_lowercase().parse::<bool>().is_err(),
             "action" => !RobotAction::NAMES.contains(cell),
             // A data frame writes its index into a first column without a name.
             "" => cell.parse::<u64>().is_err(),

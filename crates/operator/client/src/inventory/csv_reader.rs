@@ -6,7 +6,11 @@ use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotStatus};
 
-use super::{Inventory, InventoryRow, NamedEnrolment, RowError, compose_text, iter_composed_pairs};
+use super::dates::{DateColumn, DateOptions};
+use super::{
+    Inventory, InventoryRow, NamedEnrolment, NamedTerms, RowError, compose_text,
+    iter_composed_pairs,
+};
 use crate::input::{parse_labels, remove_invisible_characters};
 
 /// Largest file in bytes: 1,000,000 rows of about 250 bytes.
@@ -36,10 +40,19 @@ pub enum CsvError {
     Syntax(#[from] csv::Error),
 }
 
-/// Parses `bytes`. An invalid row becomes an entry of [`Inventory::errors`].
+/// Does [`parse_dated_inventory`] without options.
 pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
+    parse_dated_inventory(bytes, &DateOptions::default())
+}
+
+/// Parses `bytes`. An invalid row becomes an entry of [`Inventory::errors`].
+pub fn parse_dated_inventory(bytes: &[u8], options: &DateOptions) -> Result<Inventory, CsvError> {
     let text = decode_text(bytes)?;
     let (header, records) = find_header(&text)?;
+    let has_ends = header.indexes.contains_key(&Column::Until);
+    let end_records = find_header(&text)?.1.take_while(|_| has_ends).flatten();
+    let end_cells = end_records.map(|(_, record)| header.get_cell(&record, Column::Until).into());
+    let dates = DateColumn::new(options, end_cells);
     let mut inventory = Inventory::default();
     let mut duplicates = DuplicateDetector::default();
     // A comment marker makes a cell of any other column invalid.
@@ -69,7 +82,7 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
             continue;
         }
         match header
-            .parse_row(line, &record)
+            .parse_row(line, &record, &dates)
             .and_then(|row| duplicates.check_row(row))
         {
             Ok(row) => inventory.rows.push(row),
@@ -164,6 +177,9 @@ enum Column {
     KeyHash,
     Labels,
     Status,
+    Until,
+    ZonesUntil,
+    Proxied,
 }
 
 impl Column {
@@ -177,6 +193,10 @@ impl Column {
             "keyhash" => Self::KeyHash,
             "labels" | "label" => Self::Labels,
             "status" => Self::Status,
+            "until" | "validuntil" | "expires" | "expiresat" | "expireson" | "expiry"
+            | "expirydate" | "expirationdate" | "enddate" | "endtime" => Self::Until,
+            "zonesuntil" => Self::ZonesUntil,
+            "proxied" => Self::Proxied,
             _ => return None,
         })
     }
@@ -189,6 +209,9 @@ impl Column {
             Self::KeyHash => "key_hash",
             Self::Labels => "labels",
             Self::Status => "status",
+            Self::Until => "until",
+            Self::ZonesUntil => "zones_until",
+            Self::Proxied => "proxied",
         }
     }
 }
@@ -262,12 +285,23 @@ impl Header {
         is_key_row.then(|| self.get_cell(record, Column::KeyHash).parse().ok())?
     }
 
-    fn parse_row(&self, line: u64, record: &StringRecord) -> Result<InventoryRow, String> {
+    fn parse_row(
+        &self,
+        line: u64,
+        record: &StringRecord,
+        dates: &DateColumn,
+    ) -> Result<InventoryRow, String> {
         self.check_quoting(record)?;
         let id = self.parse_cell(record, Column::Id)?;
         let status = match self.get_cell(record, Column::Status) {
             "" => self.get_default_status(record)?,
             _ => self.parse_cell(record, Column::Status)?,
+        };
+        let is_expired = status == RobotStatus::Expired;
+        let status = if is_expired {
+            RobotStatus::Active
+        } else {
+            status
         };
         let has_enrolment =
             status == RobotStatus::Active || !self.get_cell(record, Column::KeyHash).is_empty();
@@ -275,8 +309,17 @@ impl Header {
             return Err("status is unenrolled, but the row has a key_hash".into());
         }
         let enrolment = has_enrolment
-            .then(|| self.parse_enrolment(record))
+            .then(|| self.parse_enrolment(record, dates))
             .transpose()?;
+        if is_expired
+            && enrolment
+                .as_ref()
+                .is_some_and(|enrolment| enrolment.terms.until.flatten().is_none())
+        {
+            return Err(
+                "status is expired, but the row has no end in a column named \"until\"".into(),
+            );
+        }
         Ok(InventoryRow {
             line,
             id,
@@ -300,7 +343,11 @@ impl Header {
         Ok(RobotStatus::Active)
     }
 
-    fn parse_enrolment(&self, record: &StringRecord) -> Result<NamedEnrolment, String> {
+    fn parse_enrolment(
+        &self,
+        record: &StringRecord,
+        dates: &DateColumn,
+    ) -> Result<NamedEnrolment, String> {
         let key_hash = self.get_cell(record, Column::KeyHash);
         let zones = self
             .get_cell(record, Column::Zones)
@@ -327,7 +374,49 @@ impl Header {
                         .map_err(|error| format!("column labels: {error}"))
                 })
                 .transpose()?,
+            terms: self.parse_terms(record, dates)?,
         })
+    }
+
+    fn parse_terms(&self, record: &StringRecord, dates: &DateColumn) -> Result<NamedTerms, String> {
+        let parse_zone_end = |pair: &str| {
+            let create_error = || format!("{pair:?} is invalid, expected ZONE=TIME");
+            let (zone, end) = pair.split_once('=').ok_or_else(create_error)?;
+            Ok((
+                zone.trim().into(),
+                dates.parse_end(end)?.ok_or_else(create_error)?,
+            ))
+        };
+        Ok(NamedTerms {
+            until: self.parse_optional_cell(record, Column::Until, |cell| dates.parse_end(cell))?,
+            zones_until: self.parse_optional_cell(record, Column::ZonesUntil, |cell| {
+                let pairs = cell
+                    .split([';', '\n'])
+                    .filter(|pair| !pair.trim().is_empty());
+                pairs.map(parse_zone_end).collect()
+            })?,
+            is_proxied: self.parse_optional_cell(record, Column::Proxied, |cell| {
+                match cell.to_lowercase().as_str() {
+                    "true" | "yes" | "1" => Ok(true),
+                    "false" | "no" | "0" | "" => Ok(false),
+                    _ => Err(format!("{cell:?} is invalid, expected true or false")),
+                }
+            })?,
+        })
+    }
+
+    /// Returns `None` if the file has no `column`.
+    fn parse_optional_cell<T>(
+        &self,
+        record: &StringRecord,
+        column: Column,
+        parse: impl FnOnce(&str) -> Result<T, String>,
+    ) -> Result<Option<T>, String> {
+        let name = self.indexes.get(&column).map(|&index| &self.names[index]);
+        let parse_cell = |name| {
+            parse(self.get_cell(record, column)).map_err(|cause| format!("column {name}: {cause}"))
+        };
+        name.map(parse_cell).transpose()
     }
 
     fn parse_cell<T: std::str::FromStr<Err: std::fmt::Display>>(

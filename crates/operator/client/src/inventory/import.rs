@@ -20,7 +20,7 @@ use crate::{InputError, RobotView, SiteDirectory};
 pub enum ExistingRobots {
     /// Report the row as an error, or skip it if the robot is revoked.
     Reject,
-    /// Apply the row's site, zones, labels, and a revoked status.
+    /// Apply the row's site, zones, labels, terms, and a revoked status.
     Update,
 }
 
@@ -54,7 +54,7 @@ enum Conflict {
     #[error("robot is enrolled with another key; use `qlease robot rotate-key` to replace it")]
     KeyDiffers,
     #[error(
-        "robot is enrolled with another site, zones, labels or status; pass --update to change it"
+        "robot is enrolled with another site, zones, labels, end time or status; pass --update to change it"
     )]
     StateDiffers,
     #[error("robot is active and cannot become unenrolled; use `qlease robot revoke` or `retire`")]
@@ -237,13 +237,24 @@ fn plan_update(
     if current.key_hash != target.key_hash {
         return Err(Conflict::KeyDiffers);
     }
-    let (site_id, zones) = target.find_grant(sites)?;
+    let (site_id, admission) = target.find_grant(sites, Some(current))?;
+    let is_same_site = site_id == current.site_id;
+    let moved_terms = (current.terms.clone())
+        .retain_zone_ends(|zone| is_same_site && admission.zones.contains(zone));
+    let has_other_terms = admission.terms != moved_terms;
     let mut actions = Vec::new();
-    if site_id != current.site_id || zones != current.zones {
+    if !is_same_site || admission.zones != current.zones && !has_other_terms {
         actions.push(RobotAction::Move {
             expected_version: version,
             site_id,
-            zones,
+            zones: admission.zones.clone(),
+        });
+    }
+    if has_other_terms {
+        actions.push(RobotAction::SetAdmission {
+            expected_version: version + actions.len() as u64,
+            site_id,
+            admission,
         });
     }
     // A stored label can be in any normalization form.

@@ -45,6 +45,7 @@ impl Lookup {
     pub(crate) fn is_known(self, record: &RobotRecord) -> bool {
         match record.status {
             RobotStatus::Active
+            | RobotStatus::Expired
             | RobotStatus::Retired
             | RobotStatus::Incoming
             | RobotStatus::Departed => true,

@@ -28,6 +28,7 @@ fn spreadsheet_variants_give_the_same_robot() {
         "Fleet list\r\rkey_hash,vendor,zone,site,id\r KEY_A ,Acme,\"dock\nlift\", Süd ,'a\r",
     ];
     let expected = NamedEnrolment {
+        terms: Default::default(),
         key_hash: hash_key("a"),
         site: "Süd".into(),
         zones: vec!["dock".into(), "lift".into()],
@@ -94,6 +95,7 @@ fn an_unreadable_file_is_reported_with_its_cause() {
 #[test]
 fn an_exported_id_that_resembles_a_formula_is_escaped_and_imports_unchanged() {
     let robot = RobotView {
+        terms: Default::default(),
         cell: None,
         id: "-A1".parse().unwrap(),
         status: RobotStatus::Revoked,
@@ -174,6 +176,7 @@ fn an_export_with_any_label_imports_and_selects_its_own_robots() {
             continue;
         };
         let robots = ["amr-1", "amr-2"].map(|id| RobotView {
+            terms: Default::default(),
             cell: None,
             id: id.parse().unwrap(),
             status: RobotStatus::Active,

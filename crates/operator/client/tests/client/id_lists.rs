@@ -52,6 +52,7 @@ fn select_arguments(text: &str) -> Selector {
 
 fn create_admission() -> RobotOperation {
     RobotOperation::Admit {
+        until: None,
         zones: vec!["lift".into()],
     }
 }

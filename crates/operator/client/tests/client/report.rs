@@ -19,6 +19,7 @@ async fn p3_every_change_that_can_remove_trust_is_effective_after_the_revocation
     for (operation, can_remove_trust) in [
         (
             RobotOperation::Admit {
+                until: None,
                 zones: zones.clone(),
             },
             false,

@@ -161,6 +161,7 @@ impl History {
         let robot_id = ROBOT_IDS[self.random.random_range(0..ROBOT_IDS.len())];
         let operation = match self.get_record(robot_id).status {
             RobotStatus::Active => RobotOperation::Admit {
+                until: None,
                 zones: vec!["dock".into()],
             },
             RobotStatus::Revoked => RobotOperation::Reinstate,

@@ -203,7 +203,7 @@ async fn without_any_baseline_an_admission_holds_only_a_retirement() {
         apply_operation(
             &cluster.client,
             select_ids("twin"),
-            RobotOperation::Admit { zones },
+            RobotOperation::Admit { until: None, zones },
         )
         .await
         .unwrap();
@@ -505,6 +505,7 @@ async fn an_admission_or_move_that_follows_a_zone_removal_does_not_change_its_fi
     client.submit_command(command, "").await.unwrap();
     let list_zones = || vec!["dock".to_owned()];
     let admission = RobotOperation::Admit {
+        until: None,
         zones: list_zones(),
     };
     let site = "south".into();

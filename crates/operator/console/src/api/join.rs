@@ -31,6 +31,9 @@ struct CreateRequest {
     labels: String,
     count: u32,
     lifetime_s: u64,
+    until: Option<qlease_client::EndTime>,
+    #[serde(default)]
+    proxied: bool,
 }
 
 #[derive(Serialize)]
@@ -88,6 +91,8 @@ async fn create_token(
         zones: request.zones,
         labels: parse_labels(&request.labels)?,
         lifetime: Duration::from_secs(request.lifetime_s),
+        until: request.until,
+        is_proxied: request.proxied,
         robot_count_max: request.count,
     };
     let (file, command) = client.plan_join_token(terms).await?;

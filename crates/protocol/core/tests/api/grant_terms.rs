@@ -1,7 +1,10 @@
 //! The encoding of grant terms.
 
-use qlease_core::{Admission, Grant, GrantTerms, WallTime, ZoneId, ZoneSet, codec};
-use qlease_fixtures::{create_grant, create_zones};
+use qlease_core::{
+    Admission, ClockReading, Grant, GrantTerms, MonotonicTime, VerifyError, WallTime, ZoneId,
+    ZoneSet, codec,
+};
+use qlease_fixtures::{TestCluster, create_grant, create_zones};
 
 #[test]
 fn grant_without_terms_has_the_bytes_of_release_0_4() {
@@ -59,4 +62,32 @@ fn zone_ends_have_exactly_one_encoding() {
     assert!(decode(0x84, [(1, &[0]), (2, &[0])]).is_err());
     assert!(decode(0x84, [(1, &[0]), (2, &[])]).is_err());
     assert!(codec::decode::<Admission>(&codec::encode(&[0x84u8, 0, 0]), 9).is_err());
+}
+
+#[test]
+fn r15_offline_verification_enforces_each_end_with_the_drift_allowance() {
+    let cluster = TestCluster::new(1);
+    let terms = GrantTerms::default()
+        .with_end(Some(WallTime::from_millis(1_002_000)))
+        .with_zone_end(&create_zones(&[1]), Some(WallTime::from_millis(1_001_000)));
+    let lease = cluster.create_grant_lease(
+        Grant {
+            terms,
+            ..create_grant(0)
+        },
+        WallTime::from_millis(1_003_000),
+    );
+    let verify_at = |wall_ms| {
+        let now = ClockReading {
+            monotonic: MonotonicTime::ZERO,
+            wall: WallTime::from_millis(wall_ms),
+        };
+        let lease = lease.verify(&cluster.bundle, now)?;
+        Ok((lease.grant.zones.len(), lease.valid_until.0 / 1000))
+    };
+    assert_eq!(verify_at(1_000_000), Ok((2, 750)));
+    assert_eq!(verify_at(1_000_750), Ok((1, 1000)));
+    assert_eq!(verify_at(1_001_749), Ok((1, 1)));
+    let robot = lease.grant.robot.clone();
+    assert_eq!(verify_at(1_001_750), Err(VerifyError::GrantEnded { robot }));
 }

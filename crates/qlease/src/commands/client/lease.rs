@@ -212,6 +212,12 @@ fn read_cell_bundles(
 fn verify_lease(lease: &Lease, bundle: &TrustBundle) -> anyhow::Result<LeaseReport> {
     let now = read_clocks();
     let verified = lease.verify(bundle, now)?;
+    let expiry = verified.certificate.get_expiry();
+    let expiry = verified
+        .grant
+        .terms
+        .get_end()
+        .map_or(expiry, |end| end.min(expiry));
     Ok(LeaseReport {
         cell: None,
         site_id: verified.site,
@@ -227,7 +233,7 @@ fn verify_lease(lease: &Lease, bundle: &TrustBundle) -> anyhow::Result<LeaseRepo
             .map(|entry| entry.attestation.replica)
             .collect(),
         issued_at: format_time(verified.certificate.get_issue_time()),
-        expires_at: format_time(verified.certificate.get_expiry()),
+        expires_at: format_time(expiry),
         remaining_ms: verified
             .valid_until
             .saturating_duration_since(now.monotonic)

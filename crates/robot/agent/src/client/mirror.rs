@@ -161,7 +161,7 @@ mod tests {
         let deadline = read_monotonic_time() + Duration::from_secs(3000);
         let greeting = json!({"protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.3, "time_us": 0});
         let peer = PeerState {
-ending_zones: Vec::new(),
+            ending_zones: Vec::new(),
             zones: vec![ZoneId(0)],
             valid_until_us: deadline,
             reason: DistrustReason::NoKeyProof,
@@ -171,7 +171,7 @@ ending_zones: Vec::new(),
             motion: Motion::create_normal(deadline, None),
             peers: [("peer".parse().unwrap(), peer)].into(),
             zones: Some(ZoneState {
-ending: Vec::new(),
+                ending: Vec::new(),
                 admitted: vec![ZoneId(0)],
                 name_hashes: Some([qlease_core::zone_names::compute_zone_name_hash("dock")].into()),
                 observe_only: false,

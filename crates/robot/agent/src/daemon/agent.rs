@@ -566,8 +566,10 @@ impl Agent {
         );
         let zones = || self.robot.iter_admitted_zones(now);
         ZoneState {
-            admitted: Vec::from_iter(zones().filter_map(|(zone, deadline)| deadline.is_none().then_some(zone))),
-ending: Vec::from_iter(zones().filter_map(|(zone, deadline)| Some((zone, deadline?)))),
+            admitted: Vec::from_iter(
+                zones().filter_map(|(zone, deadline)| deadline.is_none().then_some(zone)),
+            ),
+            ending: Vec::from_iter(zones().filter_map(|(zone, deadline)| Some((zone, deadline?)))),
             name_hashes: self.zone_names.get_name_hashes(cluster, site).cloned(),
             observe_only: self.reporter.is_observe_only,
         }

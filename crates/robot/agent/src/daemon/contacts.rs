@@ -352,7 +352,12 @@ fn build_peer_state(robot: &Robot, now: MonotonicTime, handle: PeerHandle) -> Pe
         Err(reason) => return reason.into(),
     };
     let reason = (robot.get_peer_lease(lease.valid_until, handle).err())
-        .filter(|reason| matches!(reason, DistrustReason::NoCertificate | DistrustReason::GrantEnded))
+        .filter(|reason| {
+            matches!(
+                reason,
+                DistrustReason::NoCertificate | DistrustReason::GrantEnded
+            )
+        })
         .unwrap_or(DistrustReason::NoKeyProof);
     let is_ending = |(_, deadline): &(_, MonotonicTime)| *deadline < lease.valid_until;
     let lasting_zones = lease.iter_zones().filter(|zone| !is_ending(zone));

@@ -60,7 +60,7 @@ impl Fixture {
             .unwrap()
             .get_pose();
         let state = PeerState {
-ending_zones: Vec::new(),
+            ending_zones: Vec::new(),
             zones: vec![ZoneId(zone)],
             valid_until_us: MonotonicTime::from_millis(valid_until_ms),
             reason: DistrustReason::GrantRemoved,
@@ -92,7 +92,7 @@ ending_zones: Vec::new(),
             conservative_speed_m_s: 0.3,
             motion: Motion::create_normal(MonotonicTime::from_millis(12_000), None),
             zones: &ZoneState {
-ending: Vec::new(),
+                ending: Vec::new(),
                 admitted: vec![ZoneId(0)],
                 name_hashes: Some(["dock", "aisle"].map(compute_zone_name_hash).into()),
                 observe_only: self.observe_only,

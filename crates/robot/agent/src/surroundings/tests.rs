@@ -11,7 +11,7 @@ const LEASE_DEADLINE: MonotonicTime = MonotonicTime(3000);
 
 fn create_zones() -> ZoneState {
     ZoneState {
-ending: Vec::new(),
+        ending: Vec::new(),
         admitted: vec![ZoneId(0)],
         name_hashes: Some(["dock", "lift"].map(compute_zone_name_hash).into()),
         observe_only: false,
@@ -20,7 +20,7 @@ ending: Vec::new(),
 
 fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
     let create_peer = |zone, deadline| PeerState {
-ending_zones: Vec::new(),
+        ending_zones: Vec::new(),
         pose: None,
         zones: vec![ZoneId(zone)],
         valid_until_us: MonotonicTime(deadline),
@@ -51,6 +51,47 @@ fn run_leased_check(zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
         zone,
         neighbours,
     )
+}
+
+#[test]
+fn r15_admission_that_ends_before_the_lease_limits_the_result() {
+    let (zone, end) = (ZoneId(0), MonotonicTime(500));
+    let lasting_peer = PeerState {
+        zones: vec![zone],
+        valid_until_us: MonotonicTime(900),
+        ..DistrustReason::NoKeyProof.into()
+    };
+    let ending_peer = PeerState {
+        zones: Vec::new(),
+        ending_zones: vec![(zone, end)],
+        ..lasting_peer.clone()
+    };
+    let create_state = |admitted, ending| ZoneState {
+        admitted,
+        ending,
+        name_hashes: Some([compute_zone_name_hash("dock")].into()),
+        ..ZoneState::default()
+    };
+    for (zones, peer) in [
+        (create_state(vec![zone], Vec::new()), ending_peer),
+        (create_state(Vec::new(), vec![(zone, end)]), lasting_peer),
+    ] {
+        let check_at = |now| {
+            let context = CheckContext {
+                now,
+                own_id: &"own".parse().unwrap(),
+                conservative_speed_m_s: 0.3,
+                motion: Motion::create_normal(MonotonicTime(1000), None),
+                zones: &zones,
+            };
+            context
+                .check_surroundings("dock", &[Some("peer")], |_| Some(&peer))
+                .unwrap()
+        };
+        let result = check_at(MonotonicTime(499));
+        assert_eq!((result.speed_limit_m_s, result.valid_until_us), (None, end));
+        assert_eq!(check_at(end).speed_limit_m_s, Some(0.3));
+    }
 }
 
 #[test]

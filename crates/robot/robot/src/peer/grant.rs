@@ -234,7 +234,10 @@ impl PeerSet {
             GrantState::Verified {
                 index: grant.index,
                 version_byte: grant.version as u8,
-                admission: Admission { zones: grant.zones, terms: grant.terms },
+                admission: Admission {
+                    zones: grant.zones,
+                    terms: grant.terms,
+                },
                 proven_in: membership.site_version,
             },
         );

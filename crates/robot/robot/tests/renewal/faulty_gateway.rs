@@ -101,7 +101,7 @@ fn r9_gateway_cannot_add_a_zone() {
     let items = [DeliveryItem::Grant(forged)];
     fleet.run_steps(500, |fleet| gateway.send_items(fleet, 0, &items));
     let lease = fleet.robots[0].get_peer_lease(fleet.now, handle).unwrap();
-    assert!(!lease.zones.contains(ZONE));
+    assert!(!lease.check_zone(ZONE).is_trusted());
 }
 
 #[test]

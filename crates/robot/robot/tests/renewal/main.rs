@@ -8,6 +8,7 @@ mod faulty_gateway;
 mod fleet;
 mod forged_sessions;
 mod gateway_restart;
+mod grant_ends;
 mod grant_table;
 mod harness;
 mod liveness;

@@ -9,8 +9,8 @@ use qlease_core::feed::delta::{DELTA_HEADER_COUNT_MAX, DeltaSuffix, SiteDelta};
 use qlease_core::feed::{FeedMessage, FeedRequest, SiteUpdate, UPDATE_SIZE_MAX};
 use qlease_core::{
     AttestationStatement, DatagramType, Digest, EpochChange, Grant, GrantIndex, GrantTable,
-    GrantTree, HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement, WallTime,
-    codec,
+    GrantTerms, GrantTree, HashChain, MonotonicTime, ReplicaId, SiteHeader, SiteId, TimeStatement,
+    WallTime, codec,
 };
 use qlease_fixtures::{TestCluster, create_grant};
 use qlease_gateway::{AddressPair, Gateway, Outbox};
@@ -119,6 +119,36 @@ impl ScriptedSite {
             changes.push((grant.index, Some(grant.clone())));
             self.grants.insert(grant.index, grant);
         }
+        self.commit_version(now, changes, removals);
+    }
+
+    /// Commits a version in which the robots with `indexes` have `terms`.
+    pub(crate) fn set_terms(
+        &mut self,
+        now: MonotonicTime,
+        indexes: impl IntoIterator<Item = u32>,
+        terms: &GrantTerms,
+    ) {
+        let (mut changes, mut removals) = (Vec::new(), Vec::new());
+        for index in indexes.into_iter().map(GrantIndex) {
+            let grant = self.grants.get_mut(&index).unwrap();
+            removals.extend(
+                terms
+                    .ends_before(&grant.terms, &grant.zones)
+                    .then_some(index),
+            );
+            (grant.terms, grant.version) = (terms.clone(), grant.version + 1);
+            changes.push((index, Some(grant.clone())));
+        }
+        self.commit_version(now, changes, removals);
+    }
+
+    fn commit_version(
+        &mut self,
+        now: MonotonicTime,
+        changes: Vec<(GrantIndex, Option<Grant>)>,
+        removals: Vec<GrantIndex>,
+    ) {
         let mut tree = GrantTree::default();
         tree.update_grants([], self.grants.values()).unwrap();
         let header = self

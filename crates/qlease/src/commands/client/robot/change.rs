@@ -1,6 +1,6 @@
 //! The robot commands that apply one operation to selected robots.
 
-use qlease_client::{ChangePlan, FleetPlan, MissingCell, PlanOptions, RobotOperation};
+use qlease_client::{ChangePlan, EndTime, FleetPlan, MissingCell, PlanOptions, RobotOperation};
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotAction};
 
@@ -30,6 +30,25 @@ pub enum ChangeCommand {
             required = true
         )]
         added_zones: Vec<String>,
+        /// When these admissions end: an RFC 3339 time, the last UTC day, or a duration such as 90d [default: never]
+        #[arg(long, value_name = "TIME")]
+        until: Option<EndTime>,
+        #[command(flatten)]
+        targets: TargetArguments,
+    },
+    /// Set, extend or remove the end of robots' grants
+    SetEnd {
+        /// An RFC 3339 time, the last UTC day, a duration from now such as 90d, or never
+        #[arg(long, value_name = "TIME")]
+        until: EndTime,
+        #[command(flatten)]
+        targets: TargetArguments,
+    },
+    /// Mark robots' grants as held by a fleet proxy
+    SetProxied {
+        /// Remove the mark instead
+        #[arg(long)]
+        clear: bool,
         #[command(flatten)]
         targets: TargetArguments,
     },
@@ -246,6 +265,17 @@ fn format_plan(plan: &FleetPlan, verb: &str, session: &FleetSession) -> String {
         let rows = plan.unverified_ids.iter().map(|id| [id.to_string()]);
         tables.push(format_preview(["ID"], rows));
     }
+    let admissions = plan
+        .iter_changes()
+        .filter_map(|change| match &change.action {
+            RobotAction::Admit { admission, .. } => admission.terms.get_first_end(),
+            action => action.get_admission()?.terms.get_end(),
+        });
+    tables.extend(
+        admissions
+            .min()
+            .map(|end| format!("The end is {}.", qlease_client::format_time(end))),
+    );
     let robot_count = robots.len() + plan.unverified_ids.len();
     let unchanged = describe_unchanged_robots(&plan.preview.unchanged_ids, robot_count);
     format!(
@@ -263,6 +293,8 @@ fn parse_label_key(text: &str) -> Result<String, qlease_registry::LabelError> {
 fn get_verb(operation: &RobotOperation) -> &'static str {
     match operation {
         RobotOperation::Admit { .. } => "Admit",
+        RobotOperation::SetProxied { .. } => "Change the proxy mark of",
+        RobotOperation::SetEnd { .. } => "Change the end of",
         RobotOperation::RemoveZones { .. } => "Remove the zones from",
         RobotOperation::Revoke => "Revoke",
         RobotOperation::Reinstate => "Reinstate",
@@ -290,8 +322,13 @@ impl ChangeCommand {
         Ok(match self {
             Self::Admit {
                 added_zones: zones,
+                until,
                 targets,
-            } => (RobotOperation::Admit { zones }, targets),
+            } => (RobotOperation::Admit { zones, until }, targets),
+            Self::SetProxied { clear, targets } => {
+                (RobotOperation::SetProxied { proxied: !clear }, targets)
+            }
+            Self::SetEnd { until, targets } => (RobotOperation::SetEnd { until }, targets),
             Self::RemoveZones {
                 removed_zones: zones,
                 targets,

@@ -1,7 +1,7 @@
 //! `qlease robot enrol`.
 
-use qlease_client::{CellFailure, ChangePlan, Client, FleetPlan};
-use qlease_core::{Digest, RobotId};
+use qlease_client::{CellFailure, ChangePlan, Client, EndTime, FleetPlan};
+use qlease_core::{Admission, Digest, GrantTerms, RobotId};
 use qlease_registry::{Labels, RobotAction, RobotChange};
 
 use super::selector::{merge_labels, parse_label};
@@ -31,7 +31,19 @@ pub struct EnrolArguments {
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<Labels>,
     #[command(flatten)]
+    terms: TermsArguments,
+    #[command(flatten)]
     decision: DecisionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct TermsArguments {
+    /// When the grant ends: an RFC 3339 time, the last UTC day, or a duration such as 90d
+    #[arg(long, value_name = "TIME")]
+    pub until: Option<EndTime>,
+    /// Mark the grant as held by a fleet proxy, for a vehicle without an agent
+    #[arg(long = "proxied")]
+    pub is_proxied: bool,
 }
 
 pub async fn enrol_robot(arguments: EnrolArguments, session: &FleetSession) -> anyhow::Result<()> {
@@ -39,11 +51,18 @@ pub async fn enrol_robot(arguments: EnrolArguments, session: &FleetSession) -> a
     let (sites, record) =
         tokio::try_join!(cell.get_site_directory(), cell.get_robot(&arguments.id))?;
     let site_id = sites.find_site(&arguments.site)?.id;
+    let end = cell.resolve_end(arguments.terms.until.as_ref()).await?;
+    let terms = GrantTerms::default()
+        .with_end(end)
+        .with_proxied(arguments.terms.is_proxied);
     let action = RobotAction::Enrol {
         expected_version: record.version,
         key_hash: arguments.key_hash,
         site_id,
-        admission: sites.find_zones(site_id, &arguments.zones)?.into(),
+        admission: Admission {
+            zones: sites.find_zones(site_id, &arguments.zones)?,
+            terms,
+        },
         labels: merge_labels(&arguments.labels)?,
     };
     let change = RobotChange {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use anyhow::Context;
 use futures::future::try_join_all;
 use qlease_client::inventory::{
-    CSV_SIZE_MAX, ExistingRobots, ImportPlan, Inventory, parse_inventory,
+    CSV_SIZE_MAX, DateOptions, DateOrder, ExistingRobots, ImportPlan, Inventory, find_time_zone,
+    parse_dated_inventory,
 };
-use qlease_client::{ChangeReport, Client, FleetImport};
+use qlease_client::{ChangeReport, Client, FleetImport, format_time};
 use qlease_config::read_file;
 use qlease_core::Digest;
 use qlease_registry::{Command, DECISION_ENTRY_COUNT_MAX, RobotAction};
@@ -22,7 +23,7 @@ use crate::terminal::{format_count, print_note, print_notes};
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
-    /// CSV with the columns id, site, zones and key_hash, and optionally labels and status
+    /// CSV with the columns id, site, zones and key_hash, and optionally labels, status, until and proxied
     file: PathBuf,
     /// Check the file and show what would change, without submitting anything
     #[arg(long)]
@@ -30,6 +31,12 @@ pub struct ImportArguments {
     /// Make enrolled robots match their rows; this can give back zones that were removed
     #[arg(long)]
     update: bool,
+    /// The order in dates such as 01/02/2027: dmy, mdy or ymd [default: what the other rows show]
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<DateOrder>,
+    /// The zone of dates and times without an offset, such as Europe/Berlin [default: UTC for dates]
+    #[arg(long, value_name = "NAME")]
+    time_zone: Option<String>,
     #[command(flatten)]
     decision: DecisionArguments,
 }
@@ -49,7 +56,16 @@ pub async fn import_robots(
 ) -> anyhow::Result<()> {
     let path = &arguments.file;
     let bytes = read_file(path, CSV_SIZE_MAX)?;
-    let inventory = parse_inventory(&bytes).with_context(|| path.display().to_string())?;
+    let options = DateOptions {
+        order: arguments.date_order,
+        time_zone: arguments
+            .time_zone
+            .as_deref()
+            .map(find_time_zone)
+            .transpose()?,
+    };
+    let inventory =
+        parse_dated_inventory(&bytes, &options).with_context(|| path.display().to_string())?;
     let can_remove_trust = arguments.update && !arguments.dry_run;
     let request = Digest::compute("qlease/import", &&bytes[..]).to_string();
     drop(bytes);
@@ -87,7 +103,11 @@ async fn import_inventory(
     let has_changes = changes.iter_changes().next().is_some();
     print_unchecked_cells(&unchecked_cells);
     *has_unsaved_removal &= changes.iter_changes().any(|change| {
-        change.action.only_removes_trust() || matches!(change.action, RobotAction::Move { .. })
+        change.action.only_removes_trust()
+            || matches!(
+                change.action,
+                RobotAction::Move { .. } | RobotAction::SetAdmission { .. }
+            )
     });
 
     print_notes("warning: ignored column", &plan.ignored_columns);
@@ -101,6 +121,17 @@ async fn import_inventory(
         plan.skipped.len(),
         plan.errors.len()
     );
+    let admissions = changes
+        .iter_changes()
+        .filter_map(|change| change.action.get_admission());
+    let ends = Vec::from_iter(admissions.filter_map(|admission| admission.terms.get_end()));
+    if let (Some(first), Some(last)) = (ends.iter().min(), ends.iter().max()) {
+        let (first, last) = (format_time(*first), format_time(*last));
+        summary += &format!(
+            " Grants with an end: {}, from {first} to {last}.",
+            ends.len()
+        );
+    }
     let retired_keys = Vec::from_iter(plan.retired_keys.keys().copied());
     if !retired_keys.is_empty() {
         summary += &format!(" Keys to retire: {}.", retired_keys.len());

@@ -112,10 +112,22 @@ pub fn format_robots(robots: &[RobotView], session: &FleetSession) -> String {
 }
 
 fn format_robot(robot: &RobotView) -> [String; 6] {
-    let mut zones = robot.zones[..robot.zones.len().min(LISTED_ZONE_COUNT_MAX)].join(", ");
+    let names = robot.zones.iter().take(LISTED_ZONE_COUNT_MAX).map(|zone| {
+        let end = robot.terms.zones_until.get(zone);
+        end.map_or_else(|| zone.clone(), |end| format!("{zone} (until {end})"))
+    });
+    let mut zones = Vec::from_iter(names).join(", ");
     if robot.zones.len() > LISTED_ZONE_COUNT_MAX {
         zones += &format!(" and {} more", robot.zones.len() - LISTED_ZONE_COUNT_MAX);
     }
+    zones.extend(
+        robot
+            .terms
+            .until
+            .iter()
+            .map(|end| format!("; grant until {end}")),
+    );
+    zones.extend(robot.terms.proxied.then_some("; proxied"));
     [
         robot.id.to_string(),
         robot.status.to_string(),

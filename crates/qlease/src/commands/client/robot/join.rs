@@ -12,7 +12,7 @@ use qlease_config::{FileAccess, JoinTokenFile, OutputKind, resolve_output_file, 
 use qlease_registry::{Command, Labels};
 use serde_json::json;
 
-use super::enrol::check_enrolments;
+use super::enrol::{TermsArguments, check_enrolments};
 use super::selector::{merge_labels, parse_label};
 use crate::commands::client::fleet_session::FleetSession;
 use crate::commands::client::session::{DecisionArguments, OperatorSession, print_digest};
@@ -87,6 +87,8 @@ pub struct CreateArguments {
     /// How long robots can be approved, such as 30m, 12h or 7d
     #[arg(long = "expires-in", value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]
     lifetime: Duration,
+    #[command(flatten)]
+    terms: TermsArguments,
     /// The file to write; it holds a secret
     #[arg(long = "out", value_name = "FILE")]
     output_file: PathBuf,
@@ -111,7 +113,16 @@ pub async fn run_command(command: JoinCommand, session: &FleetSession) -> anyhow
             create_token(arguments, &cell).await
         }
         JoinCommand::JoinToken(TokenCommand::List) => {
-            let header = ["ID", "STATE", "SITE", "ZONES", "LABELS", "USED", "EXPIRES"];
+            let header = [
+                "ID",
+                "STATE",
+                "SITE",
+                "ZONES",
+                "LABELS",
+                "USED",
+                "EXPIRES",
+                "GRANTS END",
+            ];
             session
                 .print_items(Client::list_join_tokens, header, format_token)
                 .await
@@ -157,6 +168,8 @@ async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> 
         zones: arguments.zones,
         labels: merge_labels(&arguments.labels)?,
         lifetime: arguments.lifetime,
+        until: arguments.terms.until,
+        is_proxied: arguments.terms.is_proxied,
         robot_count_max: arguments.count,
     };
     let (file, command) = session.client.plan_join_token(terms).await?;
@@ -229,7 +242,7 @@ async fn approve_robots(
     session.print_report(&session.apply_plan(plan, &reason).await)
 }
 
-fn format_token(token: &TokenView) -> [String; 7] {
+fn format_token(token: &TokenView) -> [String; 8] {
     [
         token.id.clone(),
         token.state.replace('_', " "),
@@ -238,6 +251,7 @@ fn format_token(token: &TokenView) -> [String; 7] {
         token.labels.to_string(),
         format!("{} of {}", token.used_count, token.count),
         token.expires_at.clone(),
+        token.terms.until.clone().unwrap_or_default(),
     ]
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use qlease_client::inventory::{CSV_SIZE_MAX, decode_text};
-use qlease_client::{InputError, Selector, parse_labels};
+use qlease_client::{EndTime, InputError, Selector, parse_labels};
 use qlease_config::read_file;
 use qlease_registry::{DecisionDigest, LabelError, Labels, RobotStatus};
 
@@ -36,7 +36,7 @@ pub struct SelectorArguments {
     /// Only robots with this label; repeat to require several
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     pub labels: Vec<Labels>,
-    /// Only robots that are active, revoked, retired, unenrolled, incoming or departed
+    /// Only robots that are active, expired, revoked, retired, unenrolled, incoming or departed
     #[arg(long)]
     pub status: Option<RobotStatus>,
     /// Only robots whose ID contains TEXT
@@ -45,6 +45,9 @@ pub struct SelectorArguments {
     /// Only robots that this revocation covers; `reinstate` then lifts no other. Repeat for several
     #[arg(long, value_name = "DIGEST", value_delimiter = ',')]
     pub revoked_by: Vec<DecisionDigest>,
+    /// Only robots with a grant or an admission that ends by TIME, such as 7d
+    #[arg(long, value_name = "TIME")]
+    pub ends_by: Option<EndTime>,
 }
 
 impl SelectorArguments {
@@ -75,6 +78,7 @@ impl SelectorArguments {
             status: self.status,
             search: self.search.unwrap_or_default(),
             revoked_by: self.revoked_by,
+            ends_by: self.ends_by,
         })
     }
 }

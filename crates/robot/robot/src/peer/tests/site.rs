@@ -248,6 +248,7 @@ impl Site {
         let change = LeaseChange {
             valid_until: self.now.monotonic + self.lease_duration,
             issue_time: self.now.wall,
+            expiry: self.now.wall + self.lease_duration,
             site_change: (!headers.is_empty()).then_some(CertifiedChange {
                 contact_grants: Vec::new(),
                 has_gap,
