@@ -47,7 +47,7 @@ def list_steps() -> list[Job | JobSource]:
         *list_linters(),
         Job("readme-tests", "cargo test --workspace --no-fail-fast", Kind.EXCLUSIVE, (TESTS,), 6),
         JobSource("rust", list_rust_jobs, (TESTS, TOOLS)),
-        JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE, TOOLS)),
+        JobSource("system", list_system_jobs, (RELEASE, BINDINGS, PREVIOUS_RELEASE, TOOLS, NPM)),
         *list_model_checks(),
         *list_script_suites(),
         *list_cluster_checks(),
@@ -68,7 +68,7 @@ def list_builds() -> Iterator[Job]:
         C_PROGRAMS: ".ci/steps/build-c-programs",
         ARM64: ".ci/steps/portability build",
         TOOLS: ".ci/steps/install-tools",
-        NPM: f"for directory in {CONSOLE_DIRECTORY} integrations/tests/virtual_robot; do"
+        NPM: f"for directory in {CONSOLE_DIRECTORY} testing/system/virtual_robot; do"
         " npm --prefix $directory ci --no-audit --no-fund --prefer-offline; done",
     }.items():
         yield Job(name, command, Kind.BUILD)
@@ -90,7 +90,7 @@ def list_linters() -> Iterator[Job]:
         ("rustfmt-python", "cargo fmt --manifest-path bindings/python/Cargo.toml --check", ()),
         ("python", ".ci/steps/lint-python", (BINDINGS,)),
         ("console", f"npm --prefix {CONSOLE_DIRECTORY} run lint", (NPM,)),
-        ("virtual-robot", "npm --prefix integrations/tests/virtual_robot run lint", (NPM,)),
+        ("virtual-robot", "npm --prefix testing/system/virtual_robot run lint", (NPM,)),
         (
             "ansible",
             "cd deploy/ansible; ansible-lint --offline {deploy,recover,robot-clocks}.yml",
@@ -138,7 +138,7 @@ def list_model_checks() -> Iterator[Job]:
 
 def list_script_suites() -> Iterator[Job]:
     for file in sorted(Path("integrations/tests").glob("test_*.py")):
-        needs = (RELEASE, BINDINGS, C_PROGRAMS, NPM)
+        needs = (RELEASE, BINDINGS, C_PROGRAMS)
         kind = Kind.EXCLUSIVE if "ros2" in file.stem else Kind.SHARED
         yield Job(f"integrations/{file.stem}", f"pytest {file}", kind, needs, 2)
     yield Job("integrations/ros2-localhost", ".ci/check-ros2-localhost", Kind.SHARED, (BINDINGS,))

@@ -99,11 +99,10 @@ def test_zone_lasts_exactly_as_long_as_its_own_publisher(participant: DomainPart
             wait_until(lambda: read_zone() != "dock", timeout_s=20)
 
 
-@pytest.mark.parametrize("package", ["qlease_ros2", "qlease_vda5050"])
-def test_logging_does_not_wait_for_standard_error(package: str) -> None:
-    program = f"""
+def test_logging_does_not_wait_for_standard_error() -> None:
+    program = """
 import logging, os
-from {package}.logs import configure_logging
+from qlease_ros2.logs import configure_logging
 configure_logging()
 for _ in range(10_000):
     logging.error("x" * 1000)

@@ -6,4 +6,4 @@
   22 s after its revocation and sent compressed states was reported, but got no `startPause`.
 - **Cause:** `paused` is optional, and an absent `driving` counted as false. Only a decodable state restarted the transmissions to a silent vehicle.
 - **Fix:** An object with neither field is undecodable. The first undecodable state restarts the transmissions.
-- **Test:** `testing/system/test_vda5050.py` and `integrations/tests/test_vda5050_pause.py`.
+- **Test:** `testing/system/test_vda5050.py` and `crates/proxy/vehicle/tests/vehicle/pause.rs`.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from .harness import Cells, Operator, Sandbox, wait_until
-from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
+from .harness.vda5050 import Vehicle, import_vehicles, start_broker, start_proxy
 
 SHORT_CHANGE = "--reason=test --yes --timeout=3"
 
@@ -254,11 +254,11 @@ def test_tokens_leases_and_the_bridge_find_their_cell(cells: Cells) -> None:
 
     south.cut_wan()
     start_broker(cells.sandbox)
-    bridge = start_bridge(cells)
+    proxy = start_proxy(cells)
     import_vehicles(north, {"amr-2": "A17"})
     vehicle = Vehicle(cells.sandbox, "A17")
     north.submit_change("robot revoke amr-2")
-    vehicle.wait_for_confirmation(bridge)
+    vehicle.wait_for_confirmation(proxy)
 
 
 def test_cells_are_added_to_and_removed_from_an_existing_file(sandbox: Sandbox) -> None:

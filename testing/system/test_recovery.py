@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from .harness import Cluster, Console, Gateway, Sandbox, run_command, update_config, wait_until
-from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
+from .harness.vda5050 import Vehicle, import_vehicles, start_broker, start_proxy
 
 FRAME_HEADER_SIZE = 20
 
@@ -233,6 +233,6 @@ def test_bridge_pauses_restored_vehicles_that_left_untrusted(cluster: Cluster) -
     new = recover_cluster(cluster)
     start_broker(cluster.sandbox)
     vehicles = [Vehicle(cluster.sandbox, name) for name in names]
-    start_bridge(new)
+    start_proxy(new)
     for vehicle in vehicles:
         vehicle.wait_for_pause()

@@ -26,7 +26,7 @@ from .harness.agent import assert_full_speed
 from .harness.assertions import assert_figure
 from .harness.contacts import list_contact_ids, read_exposure
 from .harness.fleet import list_limit_reasons, start_fleet
-from .harness.vda5050 import Vehicle, import_vehicles, start_bridge, start_broker
+from .harness.vda5050 import Vehicle, import_vehicles, start_broker, start_proxy
 from .test_resend import save_revocation
 
 OLD_RULES_VERSION, NEW_RULES_VERSION = 4, 5
@@ -205,7 +205,7 @@ def test_saved_revocations_and_retired_robots_outlast_each_step(
     expected = dict.fromkeys(robot_ids, "revoked") | {"reinstated": "active", "retired": "retired"}
     assert new.get_robot_statuses() == expected
     start_broker(old.sandbox)
-    start_bridge(new)
+    start_proxy(new)
     Vehicle(old.sandbox, "retired").wait_for_pause()
 
 

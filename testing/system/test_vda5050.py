@@ -1,4 +1,4 @@
-"""Which vehicles the VDA 5050 bridge pauses, with faulty peers and on a thin uplink."""
+"""Which vehicles the VDA 5050 proxy pauses, with faulty peers and on a thin uplink."""
 
 import json
 import re
@@ -17,9 +17,10 @@ from .harness import (
     run_command,
     wait_until,
 )
-from .harness.vda5050 import EncodeState, Vehicle, import_vehicles, start_bridge, start_broker
+from .harness.vda5050 import EncodeState, Vehicle, import_vehicles, start_broker, start_proxy
 
 MOVE_OPTIONS = "--to-site south --to-zone dock"
+NO_SESSION_ERROR = "ERROR qlease_vda5050::broker: the broker accepts no session"
 
 
 @pytest.fixture
@@ -30,16 +31,16 @@ def warehouse(cluster: Cluster) -> Cluster:
     return cluster
 
 
-def pause_vehicle(cluster: Cluster, bridge: Process) -> Vehicle:
+def pause_vehicle(cluster: Cluster, proxy: Process) -> Vehicle:
     import_vehicles(cluster, {"amr-1": "A17"})
     vehicle = Vehicle(cluster.sandbox, "A17")
     cluster.submit_change("robot revoke amr-1")
-    vehicle.wait_for_confirmation(bridge)
+    vehicle.wait_for_confirmation(proxy)
     return vehicle
 
 
-def test_bridge_pauses_the_robots_that_left_its_site_untrusted(warehouse: Cluster) -> None:
-    bridge = start_bridge(warehouse)
+def test_proxy_pauses_the_robots_that_left_its_site_untrusted(warehouse: Cluster) -> None:
+    proxy = start_proxy(warehouse)
     expected = {"retired", "blocked", "moved", "foreign", "Case"}
     names = [*expected, "replaced", "replaced-moved", "reinstated", "enrolled", "active-moved"]
     import_vehicles(warehouse, {name: name for name in names} | {"case": "case"})
@@ -63,32 +64,32 @@ def test_bridge_pauses_the_robots_that_left_its_site_untrusted(warehouse: Cluste
     def list_paused_vehicles() -> set[str]:
         return {vehicle.serial_number for vehicle in vehicles if vehicle.is_paused}
 
-    # The first bridge has followed each change, and the second reads only their result.
+    # The first proxy has followed each change, and the second reads only their result.
     for is_first in True, False:
-        bridge.wait_for_log("robot imported is retired")
-        bridge.wait_for_log("the active robot successor-2 has its labels")
+        proxy.wait_for_log("robot imported is retired")
+        proxy.wait_for_log("the active robot successor-2 has its labels")
         for vehicle in vehicles if is_first else []:
             vehicle.is_paused = False
         wait_until(lambda: list_paused_vehicles() >= expected, "the pauses")
         assert_holds(lambda: list_paused_vehicles() == expected, "no other pause", 2)
-        bridge.kill_process()
+        proxy.kill_process()
         for vehicle in vehicles:
             vehicle.is_paused = False
-        bridge = start_bridge(warehouse)
+        proxy = start_proxy(warehouse)
 
 
 @pytest.mark.parametrize("command", ["retire amr-1", f"move amr-1 {MOVE_OPTIONS}"])
 def test_pause_outlasts_the_departure_of_a_revoked_robot(warehouse: Cluster, command: str) -> None:
-    bridge = start_bridge(warehouse)
-    vehicle = pause_vehicle(warehouse, bridge)
+    proxy = start_proxy(warehouse)
+    vehicle = pause_vehicle(warehouse, proxy)
     warehouse.submit_change(f"robot {command}")
-    bridge.wait_for_log("amr-1 is retired, or moved while revoked")
+    proxy.wait_for_log("amr-1 is retired, or moved while revoked")
     # A gap in the list would have started a new action.
     assert_holds(lambda: len(vehicle.action_ids) == 1, "the pause has one action", 1)
     vehicle.is_paused = False
     vehicle.wait_for_pause()
     import_vehicles(warehouse, {"amr-2": "A17"})
-    bridge.wait_for_log("the active robot amr-2 has its labels")
+    proxy.wait_for_log("the active robot amr-2 has its labels")
     vehicle.is_paused = False
     assert_holds(lambda: not vehicle.is_paused, "the successor is not paused", 2)
 
@@ -103,13 +104,13 @@ def test_pause_outlasts_the_departure_of_a_revoked_robot(warehouse: Cluster, com
 def test_state_with_a_faulty_encoding_confirms_and_ends_a_pause(
     warehouse: Cluster, encode_state: EncodeState
 ) -> None:
-    bridge = start_bridge(warehouse)
-    vehicle = pause_vehicle(warehouse, bridge)
+    proxy = start_proxy(warehouse)
+    vehicle = pause_vehicle(warehouse, proxy)
     vehicle.encode_state = encode_state
     vehicle.is_paused = False
-    bridge.wait_for_log("paused=False")
-    vehicle.wait_for_confirmation(bridge)
-    assert "is not paused" not in bridge.read_log()
+    proxy.wait_for_log("paused=false")
+    vehicle.wait_for_confirmation(proxy)
+    assert "is not paused" not in proxy.read_log()
 
 
 @pytest.mark.parametrize(
@@ -122,13 +123,13 @@ def test_state_with_a_faulty_encoding_confirms_and_ends_a_pause(
 def test_undecodable_state_ends_the_confirmation_and_is_named(
     warehouse: Cluster, encode_state: EncodeState
 ) -> None:
-    bridge = start_bridge(warehouse)
-    vehicle = pause_vehicle(warehouse, bridge)
+    proxy = start_proxy(warehouse)
+    vehicle = pause_vehicle(warehouse, proxy)
     vehicle.encode_state = encode_state
     vehicle.is_paused = False
     vehicle.wait_for_pause()
-    bridge.wait_for_log("its states cannot be decoded")
-    assert "offline" not in bridge.read_log()
+    proxy.wait_for_log("its states cannot be decoded")
+    assert "offline" not in proxy.read_log()
 
 
 def test_broker_that_requires_a_client_certificate(cluster: Cluster) -> None:
@@ -139,26 +140,26 @@ def test_broker_that_requires_a_client_certificate(cluster: Cluster) -> None:
     tls_settings = ["cafile tls.pem", "certfile tls.pem", "keyfile tls.key"]
     listeners = ["listener 1883 127.0.0.1", "listener 8883 127.0.0.1"]
     start_broker(cluster.sandbox, *listeners, *tls_settings, "require_certificate true")
-    refused_bridge = start_bridge(cluster, "--ca-file=tls.pem")
+    refused_proxy = start_proxy(cluster, "--ca-file=tls.pem")
     options = ["--ca-file=tls.pem", "--certificate-file=tls.pem", "--key-file=tls.key"]
-    pause_vehicle(cluster, start_bridge(cluster, *options))
-    refused_bridge.wait_for_log("ERROR the broker accepts no session")
-    assert "certificate" in refused_bridge.read_log().lower()
+    pause_vehicle(cluster, start_proxy(cluster, *options))
+    refused_proxy.wait_for_log(NO_SESSION_ERROR)
+    assert "certificate" in refused_proxy.read_log().lower()
 
 
 @pytest.mark.parametrize("has_tls", [False, True])
 def test_silent_broker_is_an_error(cluster: Cluster, has_tls: bool) -> None:
     run_command("openssl req -x509 -newkey ed25519 -nodes -subj /CN=a -keyout a.key -out a.pem")
     with socket.create_server(("127.0.0.1", 1883)):
-        bridge = start_bridge(cluster, "--broker-port=1883", *["--ca-file=a.pem"] * has_tls)
-        bridge.wait_for_log("ERROR the broker accepts no session")
+        proxy = start_proxy(cluster, "--broker-port=1883", *["--ca-file=a.pem"] * has_tls)
+        proxy.wait_for_log(NO_SESSION_ERROR)
 
 
 def test_pause_is_repeated_after_a_silent_reboot_of_the_broker(cluster: Cluster) -> None:
-    broker, bridge = start_broker(cluster.sandbox), start_bridge(cluster)
-    vehicle = pause_vehicle(cluster, bridge)
-    # The bridge gets neither the end of its connection nor a reset.
-    (port,) = re.findall(r"from 127.0.0.1:(\d+) as .*k4\b", broker.read_log())
+    broker, proxy = start_broker(cluster.sandbox), start_proxy(cluster)
+    vehicle = pause_vehicle(cluster, proxy)
+    # The proxy gets neither the end of its connection nor a reset.
+    (port,) = re.findall(r"from 127.0.0.1:(\d+) as .*k5\b", broker.read_log())
     run_command(
         "nft",
         "add table ip reboot; add chain ip reboot input { type filter hook input priority 0; };"
@@ -170,26 +171,24 @@ def test_pause_is_repeated_after_a_silent_reboot_of_the_broker(cluster: Cluster)
     Vehicle(cluster.sandbox, "A17").wait_for_pause(20)
 
 
-def start_remote_bridge(cluster: Cluster) -> tuple[Process, Callable[[], int]]:
-    """Returns a bridge behind the uplink, and a function that counts the bytes that it received."""
+def start_remote_proxy(cluster: Cluster) -> tuple[Process, Callable[[], int]]:
+    """Returns a proxy behind the uplink, and a function that counts the bytes that it received."""
     run_command(
         "nft",
         "add table ip bytes; add chain ip bytes input { type filter hook input priority 0; };"
         f"add rule ip bytes input ip saddr {UPLINK_IP} counter",
     )
     addresses = cluster.list_replica_addresses(UPLINK_IP)
-    bridge = start_bridge(cluster.copy_operator("remote", replica_addresses=addresses))
-    return bridge, lambda: int(
-        re.findall(r"bytes (\d+)", run_command("nft list ruleset").stdout)[0]
-    )
+    proxy = start_proxy(cluster.copy_operator("remote", replica_addresses=addresses))
+    return proxy, lambda: int(re.findall(r"bytes (\d+)", run_command("nft list ruleset").stdout)[0])
 
 
-def test_idle_bridge_uses_little_of_the_uplink(warehouse: Cluster) -> None:
+def test_idle_proxy_uses_little_of_the_uplink(warehouse: Cluster) -> None:
     import_vehicles(warehouse, {f"v-{index}": str(index) for index in range(500)})
     for action in "revoke", "retire":
         warehouse.submit_change(f"robot {action}", *(f"v-{index}" for index in range(6)))
-    bridge, count_bytes = start_remote_bridge(warehouse)
-    bridge.wait_for_log("v-5 is retired")
+    proxy, count_bytes = start_remote_proxy(warehouse)
+    proxy.wait_for_log("v-5 is retired")
     # 100 kbit/s is a fifth of what docs/deployment.md gives a whole site.
     byte_count_max = count_bytes() + 100_000 // 8 * 10
     assert_holds(lambda: count_bytes() <= byte_count_max, "at most 100 kbit/s", 10, 1)
@@ -200,15 +199,15 @@ def test_bulk_changes_of_another_site_delay_no_pause(warehouse: Cluster) -> None
     import_vehicles(warehouse, {robot_id: robot_id for robot_id in [*north_ids, "y-1", "z-1"]})
     warehouse.submit_change("robot revoke", *north_ids)
     warehouse.submit_change("robot retire z-1")
-    bridge, count_bytes = start_remote_bridge(warehouse)
-    bridge.wait_for_log("z-1 is retired")
-    bridge.wait_for_log("north-99 is revoked")
+    proxy, count_bytes = start_remote_proxy(warehouse)
+    proxy.wait_for_log("z-1 is retired")
+    proxy.wait_for_log("north-99 is revoked")
     limit_uplink(500)
     initial_count = count_bytes()
     import_vehicles(warehouse, {f"v-{index}": str(index) for index in range(2000)}, "south")
     for command in "label --set firmware=2", "revoke", "retire":
         warehouse.submit_change(f"robot {command} --site south")
     warehouse.submit_change("robot retire y-1")
-    bridge.wait_for_log("y-1 is retired")
+    proxy.wait_for_log("y-1 is retired")
     # This is 2.4 s of the uplink. One log entry of south is larger, as is north's list.
     assert count_bytes() - initial_count < 150_000

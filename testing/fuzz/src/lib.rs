@@ -18,6 +18,7 @@ mod registry;
 mod segment;
 mod text;
 mod transfer;
+mod vehicle;
 mod vote_log;
 mod wire;
 
@@ -35,7 +36,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 15] = [
+pub const TARGETS: [Target; 16] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -60,6 +61,11 @@ pub const TARGETS: [Target; 15] = [
         name: "text",
         check_input: text::check_text,
         create_samples: text::create_samples,
+    },
+    Target {
+        name: "vehicle",
+        check_input: vehicle::check_message,
+        create_samples: vehicle::create_samples,
     },
     Target {
         name: "console",

@@ -40,6 +40,11 @@ fn compact_proposal_expands_only_to_its_block() {
 }
 
 #[test]
+fn no_message_of_a_vehicle_stops_the_proxy() {
+    check_mutations("vehicle", 20_000);
+}
+
+#[test]
 fn text_parsers_do_not_panic() {
     check_mutations("text", 2000);
 }

@@ -1,23 +1,26 @@
-"""The VDA 5050 bridge, a broker and mock vehicles."""
+"""The vehicle proxy, a broker, and vehicles that the proxy only pauses."""
 
 import json
 import os
-import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from functools import cache
 from pathlib import Path
 from typing import Any
 
+from jsonschema import Draft202012Validator
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 
-from .assertions import wait_until
-from .cluster import REPOSITORY
+from .assertions import poll_until, wait_until
+from .cluster import QLEASE, REPOSITORY
 from .operator import Operator
 from .process import Process
 from .sandbox import Sandbox
 
 STATE_INTERVAL_S = 0.2
+SCHEMA_DIRECTORY = REPOSITORY / "testing/system/schemas"
+PASSWORD = "test-password"
 
 EncodeState = Callable[[dict[str, Any]], bytes]
 
@@ -47,16 +50,82 @@ def start_broker(sandbox: Sandbox, *settings: str) -> Process:
     return broker
 
 
-def start_bridge(operator: Operator, *options: str, host: str = "127.0.0.1") -> Process:
-    """Starts the bridge of north from its source."""
+def start_proxy(
+    operator: Operator,
+    *options: str,
+    versions: Sequence[str] = ("2.1.0",),
+    **environment: str,
+) -> Process:
+    """Starts the proxy of north. The program is always that of this build."""
     return operator.sandbox.start_process(
-        operator.sandbox.create_name("bridge"),
-        *(sys.executable, "-B", "-c", "from qlease_vda5050.main import main; main()"),
-        *("--site=north", "--vda-version=2.1.0", f"--broker-host={host}"),
-        f"--qlease={operator.program}",
+        operator.sandbox.create_name("proxy"),
+        QLEASE.with_name("qlease-vda5050"),
+        *("--site=north", "--broker-host=127.0.0.1"),
+        *(f"--vda-version={version}" for version in versions),
         *options,
-        PYTHONPATH=str(REPOSITORY / "integrations/vda5050"),
         **operator.environment,
+        **environment,
+    )
+
+
+def get_topic_prefix(version: str) -> str:
+    return "uagv/v2" if version.startswith("2.") else "vda5050/v3"
+
+
+@cache
+def load_validator(version: str, subtopic: str) -> Draft202012Validator:
+    directory = SCHEMA_DIRECTORY / ("2.1.0" if version.startswith("2.") else "3.0.1")
+    return Draft202012Validator(json.loads((directory / f"{subtopic}.schema").read_text()))
+
+
+class Observer:
+    """Records the newest message of each topic, and every instant action. It reconnects."""
+
+    def __init__(self, sandbox: Sandbox, *filters: str, username: str | None = None) -> None:
+        self.messages: dict[str, Any] = {}
+        self.actions: list[tuple[str, dict[str, Any]]] = []
+        self.client = Client(CallbackAPIVersion.VERSION2)
+        self.client.username_pw_set(username, username and PASSWORD)
+        self.client.reconnect_delay_set(1, 1)
+        subscriptions = [(text, 0) for text in filters or ["#"]]
+        self.client.on_connect = lambda client, *_: client.subscribe(subscriptions)
+        self.subscribed = threading.Event()
+        self.client.on_subscribe = lambda *_: self.subscribed.set()
+        self.client.on_message = self.record_message
+        self.client.connect("127.0.0.1")
+        self.client.loop_start()
+        sandbox.callback(self.client.disconnect)
+        wait_until(self.subscribed.is_set, "the observer subscribes")
+
+    def record_message(self, _client: Client, _userdata: object, message: MQTTMessage) -> None:
+        content = self.messages[message.topic] = json.loads(message.payload)
+        if message.topic.endswith("/instantActions"):
+            self.actions += [(message.topic.split("/")[-2], item) for item in content["actions"]]
+
+    def list_action_types(self) -> list[tuple[str, str]]:
+        """Returns the serial number and the type of each action so far."""
+        return [(name, item.get("actionType") or item["actionName"]) for name, item in self.actions]
+
+    def check_silence(self) -> bool:
+        """Returns whether no action is sent for more than two retry intervals."""
+        action_count = len(self.actions)
+        return not poll_until(lambda: len(self.actions) > action_count, 2.5)
+
+
+def start_virtual_robot(
+    sandbox: Sandbox, serial_number: str, version: str, interface_name: str = "", **environment: str
+) -> Process:
+    """Starts the virtual robot of vda-5050-lib, which validates what it sends and receives."""
+    return sandbox.start_process(
+        sandbox.create_name("virtual-robot"),
+        *(
+            "node",
+            REPOSITORY / "testing/system/virtual_robot/robot.js",
+            "mqtt://127.0.0.1",
+            version,
+        ),
+        *(interface_name or get_topic_prefix(version).split("/")[0], "acme", serial_number),
+        **environment,
     )
 
 
@@ -92,10 +161,10 @@ class Vehicle:
     def wait_for_pause(self, timeout_s: float = 60) -> None:
         wait_until(lambda: self.is_paused, f"{self.serial_number} is paused", timeout_s)
 
-    def wait_for_confirmation(self, bridge: Process) -> None:
-        """Waits until the last report of `bridge` about this vehicle is that it is paused."""
-        prefix = f"'{self.serial_number}') reports paused="
+    def wait_for_confirmation(self, proxy: Process) -> None:
+        """Waits until the last report of `proxy` about this vehicle is that it is paused."""
+        prefix = f"acme/{self.serial_number} reports paused="
         wait_until(
-            lambda: self.is_paused and bridge.read_log().rpartition(prefix)[2].startswith("True"),
-            f"the bridge confirms the pause of {self.serial_number}",
+            lambda: self.is_paused and proxy.read_log().rpartition(prefix)[2].startswith("true"),
+            f"the proxy confirms the pause of {self.serial_number}",
         )

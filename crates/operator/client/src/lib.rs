@@ -88,4 +88,4 @@ pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
 pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
 pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};
-pub use untrusted_robots::{UntrustedRobot, UntrustedRobots};
+pub use untrusted_robots::{ActiveRobot, UntrustedRobot, UntrustedRobots};

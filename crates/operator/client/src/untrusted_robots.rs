@@ -9,30 +9,52 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
 use std::time::Duration;
 
-use qlease_core::{RobotId, SiteId};
+use qlease_core::rate_limit::TokenBucket;
+use qlease_core::{Digest, RobotId, SiteId};
 use qlease_registry::{
     Labels, Query, QueryResult, RobotFilter, RobotStatus, SiteRelation, SiteRobot, SiteRobotQuery,
 };
-use serde::Serialize;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::read::read_result;
 use crate::robot_details::DetailScope;
 use crate::{Client, ClientError};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// After a hint, the head is read at this interval, this often or until it changes.
+const HINTED_POLL_INTERVAL: Duration = Duration::from_millis(25);
+const HINTED_POLL_COUNT: u32 = 12;
+/// Hints are untrusted, so they add on average one read a second, and at most 50 at once.
+const HINTED_POLL_COST: Duration = Duration::from_secs(1);
+const HINTED_POLL_BURST: Duration = Duration::from_secs(50);
 
 /// The robots that are revoked in a site, or that left it by their retirement or while revoked.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UntrustedRobots {
     /// Whether the list has every robot yet.
     pub is_complete: bool,
     /// The robots in ID order.
     pub robots: Vec<UntrustedRobot>,
+    /// The active robots that are or were in the site, and are proxied or have the labels, in ID order.
+    pub active_robots: Vec<ActiveRobot>,
+}
+
+/// An active robot that can be one of a proxy's vehicles.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ActiveRobot {
+    /// The robot's ID.
+    pub id: RobotId,
+    /// Whether it no longer belongs to the site.
+    pub has_left: bool,
+    /// The labels that identify its hardware, if it has all of them.
+    pub labels: Option<Labels>,
+    /// The hash of its key, if it is a proxied vehicle of the site.
+    pub proxied_key_hash: Option<Digest>,
 }
 
 /// One of the [`UntrustedRobots`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UntrustedRobot {
     /// The robot's ID.
     pub id: RobotId,
@@ -72,11 +94,13 @@ enum MirrorPart {
 
 impl Client {
     /// Keeps `output` current for `site_id`. The labels with `label_keys` identify a robot's hardware.
-    /// After a failed read it logs the error, keeps the list and tries again.
+    /// After a failed read it logs the error, keeps the list and tries again. A notification of
+    /// `hints` says that a decision is probably about to commit.
     pub async fn follow_untrusted_robots(
         &self,
         site_id: SiteId,
         label_keys: &[String],
+        hints: &Notify,
         output: &watch::Sender<UntrustedRobots>,
     ) -> Infallible {
         let mirror = SiteMirror {
@@ -87,20 +111,39 @@ impl Client {
             state: RefCell::default(),
         };
         let [head, others, unused] = [(); 3].map(|()| watch::Sender::new(None));
-        let poll_head = async {
-            loop {
-                match self.get_replicated_log_head().await {
-                    Ok(new_head) => drop(head.send_replace(Some(new_head.sequence))),
-                    Err(error) => tracing::warn!(%error, "cannot read revocations"),
-                }
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
         tokio::select! {
-            never = poll_head => never,
+            never = self.poll_log_head(hints, &head) => never,
             never = mirror.follow_part(MirrorPart::RevokedMembers, head.subscribe(), &unused) => never,
             never = mirror.follow_part(MirrorPart::Others, head.subscribe(), &others) => never,
             never = mirror.follow_part(MirrorPart::Logged, others.subscribe(), &unused) => never,
+        }
+    }
+
+    async fn poll_log_head(&self, hints: &Notify, head: &watch::Sender<Option<u64>>) -> Infallible {
+        let (mut budget, mut hinted_count) = (TokenBucket::default(), 0);
+        loop {
+            match self.get_replicated_log_head().await {
+                Ok(new_head) => {
+                    if head.send_replace(Some(new_head.sequence)) != Some(new_head.sequence) {
+                        hinted_count = 0;
+                    }
+                }
+                Err(error) => tracing::warn!(%error, "cannot read revocations"),
+            }
+            let now = qlease_clock::read_monotonic_time();
+            if !budget.try_charge_cost(now, Duration::ZERO, HINTED_POLL_BURST) {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            if hinted_count > 0 {
+                hinted_count -= 1;
+                tokio::time::sleep(HINTED_POLL_INTERVAL).await;
+            } else if timeout(POLL_INTERVAL, hints.notified()).await.is_ok() {
+                hinted_count = HINTED_POLL_COUNT;
+            } else {
+                continue;
+            }
+            budget.charge_cost(now, HINTED_POLL_COST);
         }
     }
 }
@@ -254,6 +297,15 @@ impl SiteMirror<'_> {
         let successors = state.robots.iter().filter(|(_, robot)| {
             robot.status == RobotStatus::Active && robot.relation != Some(SiteRelation::Unrelated)
         });
+        let active_robots = successors.clone().map(|(id, robot)| ActiveRobot {
+            id: id.clone(),
+            has_left: robot.relation != Some(SiteRelation::Member),
+            labels: self.select_labels(robot),
+            proxied_key_hash: robot.proxied_key_hash,
+        });
+        let active_robots = active_robots
+            .filter(|robot| robot.labels.is_some() || robot.proxied_key_hash.is_some())
+            .collect();
         let successor_ids = HashMap::<_, _>::from_iter(
             successors.filter_map(|(id, robot)| Some((self.select_labels(robot)?.to_string(), id))),
         );
@@ -276,6 +328,7 @@ impl SiteMirror<'_> {
         self.output.send_replace(UntrustedRobots {
             is_complete: state.has_finished == [true; 3],
             robots: robots.collect(),
+            active_robots,
         });
     }
 

@@ -56,7 +56,7 @@ impl Credentials {
         let key = PrivateKeyDer::from_pem_slice(&read_text_file(&config.key_file)?)
             .map_err(|error| create_error(&config.key_file, &error))?;
         let server_config = ServerConfig::builder_with_provider(default_provider().into())
-            .with_safe_default_protocol_versions()
+            .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_no_client_auth()
             .with_single_cert(chain, key)

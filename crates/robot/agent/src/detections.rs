@@ -179,7 +179,9 @@ impl CheckContext<'_> {
                 zone.map(|zone| ZoneSet::from_iter([zone]))
                     .ok_or(LimitReason::ZoneNamesUnavailable)
             }
-            None => locate_zones(state, request.pose, scan),
+            None => (state.map.as_ref().ok_or(LimitReason::MapUnavailable)).and_then(|map| {
+                locate_zones(&map.locator, request.pose, scan.get_position_bound_m())
+            }),
         };
         let check_peer = |_: &RobotId, peer: &PeerState| {
             let zones = zones.as_ref().or(Err(NeighbourReason::ZoneUnknown))?;
@@ -229,17 +231,12 @@ impl CheckContext<'_> {
     }
 }
 
-/// Returns the zones that the error bound of `pose` touches, if `pose` itself is in one.
-fn locate_zones(
-    state: &DetectionState,
+/// Returns the zones within the error bound `bound_m` of `pose`, if `pose` itself is in one.
+pub fn locate_zones(
+    locator: &ZoneLocator,
     pose: &OwnPose,
-    scan: &Scan,
+    bound_m: f64,
 ) -> Result<ZoneSet, LimitReason> {
-    let locator = &state
-        .map
-        .as_ref()
-        .ok_or(LimitReason::MapUnavailable)?
-        .locator;
     let find_zones = |radius_m| {
         let zones = locator.find_touched_zones(&pose.map, [pose.x, pose.y], radius_m);
         zones
@@ -247,7 +244,7 @@ fn locate_zones(
             .ok_or(LimitReason::OutsideZones)
     };
     find_zones(ZONE_TOLERANCE_M)?;
-    find_zones(scan.get_position_bound_m().max(ZONE_TOLERANCE_M))
+    find_zones(bound_m.max(ZONE_TOLERANCE_M))
 }
 
 #[cfg(test)]

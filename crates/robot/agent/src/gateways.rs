@@ -182,7 +182,7 @@ pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
 }
 
 /// Does [`bind_udp_socket`] for the current Tokio runtime.
-pub(crate) async fn open_socket(address: SocketAddr) -> io::Result<tokio::net::UdpSocket> {
+pub async fn open_socket(address: SocketAddr) -> io::Result<tokio::net::UdpSocket> {
     let socket = bind_udp_socket(address)?;
     socket.set_nonblocking(true)?;
     let socket = tokio::net::UdpSocket::from_std(socket)?;

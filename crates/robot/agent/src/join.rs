@@ -76,6 +76,23 @@ impl JoinState {
     }
 }
 
+/// Sends the join requests of many robots from one port, as a proxy does.
+pub struct JoinSender(DiscoveryClient);
+
+impl JoinSender {
+    /// Binds a free port.
+    pub async fn open() -> std::io::Result<Self> {
+        let address = (std::net::Ipv6Addr::UNSPECIFIED, 0).into();
+        DiscoveryClient::open(address, None).await.map(Self)
+    }
+
+    /// Sends `request` to `gateway`, and returns its answer.
+    pub async fn send_request(&mut self, gateway: SocketAddr, request: JoinRequest) -> JoinState {
+        let (key_hash, query) = (request.claim.key_hash, DiscoveryQuery::Join(request));
+        JoinState::from_results(&self.0.look_up_robot(&[gateway], &query).await, key_hash)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct RequestFile {
     format_version: FormatVersion,

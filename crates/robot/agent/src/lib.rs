@@ -36,10 +36,10 @@ mod verifier;
 pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
 pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
-pub use detections::match_detections;
+pub use detections::{locate_zones, match_detections};
 pub use discovery::download_document;
-pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket};
-pub use join::{JoinState, is_join_finished, send_join_request, store_join_request};
+pub use gateways::{GatewayAddressError, GatewayResolver, bind_udp_socket, open_socket};
+pub use join::{JoinSender, JoinState, is_join_finished, send_join_request, store_join_request};
 pub use multicast::{join_multicast_group, open_multicast_socket};
 pub use probe::{GatewayProbe, ProbeError, probe_gateways};
 pub use qlease_detection::{

@@ -32,6 +32,23 @@ fn p6_no_impostor_is_trusted_while_errors_are_within_their_bounds() {
 }
 
 #[test]
+fn proxied_vehicles_rarely_limit_their_neighbours_unless_the_broker_is_slow() {
+    let report = run_motion("proxied", "duration_s = 20");
+    report.assert_at_least("contact_count", 500.0);
+    report.assert_at_most("limited_percent", 0.5);
+    let report = run_motion("proxied", "duration_s = 5\nmotion.broker_delay_ms = 300");
+    report.assert_at_least("limited_percent", 50.0);
+}
+
+#[test]
+fn p6_no_impostor_is_taken_for_a_proxied_vehicle() {
+    let overrides = "duration_s = 12\nmotion.proxied_percent = 67\nmotion.broker_delay_ms = 25";
+    let report = run_motion("impostors", overrides);
+    report.assert_at_least("sites/swap/impostor_detection_count", 2000.0);
+    report.assert_at_most("trusted_impostor_ppm", 0.0);
+}
+
+#[test]
 fn overstated_separation_shows_as_trusted_impostors() {
     let report = run_motion("impostors", "duration_s = 6\nmotion.separation_m = 1.3");
     report.assert_at_least("sites/swap/trusted_impostor_ppm", 1000.0);

@@ -175,10 +175,10 @@ async fn a_site_lists_the_same_untrusted_robots_whichever_rules_changed_them() {
             };
             lists.wait_for(is_updated).await.unwrap();
         };
-        let label_keys = ["serial".into()];
+        let (label_keys, hints) = (["serial".into()], tokio::sync::Notify::new());
         tokio::select! {
             result = tokio::time::timeout(cluster.options.timeout, check_lists) => result.unwrap(),
-            never = cluster.client.follow_untrusted_robots(north, &label_keys, &sender) => match never {},
+            never = cluster.client.follow_untrusted_robots(north, &label_keys, &hints, &sender) => match never {},
         }
         let explanation = cluster
             .client

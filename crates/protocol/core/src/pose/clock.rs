@@ -53,7 +53,8 @@ impl StampedPose {
     }
 }
 
-/// An upper bound on the sender's clock less the recipient's, in wrapping milliseconds.
+/// An upper bound on the sender's clock less the recipient's, plus the most by which the sample precedes
+/// its stamp, in wrapping milliseconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ClockEcho(u32);
 
@@ -81,6 +82,8 @@ pub struct PoseClock {
     /// The start of the current slew window, and the slew offset at that time.
     slew_reference: Option<(MonotonicTime, i64)>,
     sample: Option<(MonotonicTime, Pose)>,
+    /// The most by which the sample precedes the time in `sample`.
+    sample_width_ms: u32,
 }
 
 impl PoseClock {
@@ -94,6 +97,7 @@ impl PoseClock {
             slew_sum_us: 0,
             slew_reference: None,
             sample: None,
+            sample_width_ms: 0,
         }
     }
 
@@ -106,9 +110,22 @@ impl PoseClock {
     /// Sets the pose that the robot had at `sample_time`. A sample from the future is ignored, as is
     /// one that is older than the current one.
     pub fn set_pose(&mut self, now: MonotonicTime, sample_time: MonotonicTime, pose: Pose) {
+        self.set_pose_interval(now, [sample_time; 2], pose);
+    }
+
+    /// Does [`Self::set_pose`] for a sample whose time is only known to be in an interval. The stamp has
+    /// its end and each echo adds its width, so the recipient's bounds enclose all of it.
+    pub fn set_pose_interval(
+        &mut self,
+        now: MonotonicTime,
+        [earliest_time, latest_time]: [MonotonicTime; 2],
+        pose: Pose,
+    ) {
         self.advance_to(now);
-        if sample_time <= now && self.sample.is_none_or(|(time, _)| time <= sample_time) {
-            self.sample = Some((sample_time, pose));
+        if latest_time <= now && self.sample.is_none_or(|(time, _)| time <= latest_time) {
+            let width = latest_time.saturating_duration_since(earliest_time);
+            self.sample_width_ms = width.min(POSE_AGE_MAX * 2).as_micros().div_ceil(1000) as u32;
+            self.sample = Some((latest_time, pose));
         }
     }
 
@@ -199,11 +216,15 @@ struct OffsetBound {
 impl PairClock {
     /// Returns the echo for a proof that covers the result of `clock.stamp_pose(now)`.
     pub fn get_echo(&self, clock: &PoseClock, now: MonotonicTime) -> Option<ClockEcho> {
+        let lead_ms = self.get_lead_ms(clock, now)?;
+        Some(ClockEcho(lead_ms.wrapping_add(clock.sample_width_ms)))
+    }
+
+    fn get_lead_ms(&self, clock: &PoseClock, now: MonotonicTime) -> Option<u32> {
         let bound = self.bound?;
         let age = now.saturating_duration_since(bound.measured_at);
         let drift_ms = (age.as_micros() as u64).div_ceil(DRIFT_DIVISOR * 1000) as u32;
-        (bound.origin_ms == clock.get_origin_ms())
-            .then_some(ClockEcho(bound.lead_ms.wrapping_add(drift_ms)))
+        (bound.origin_ms == clock.get_origin_ms()).then_some(bound.lead_ms.wrapping_add(drift_ms))
     }
 
     /// Handles the fields of a verified proof that arrived at `now` or earlier. Returns the pose if
@@ -221,10 +242,8 @@ impl PairClock {
         let apparent_age_ms = now_ms.wrapping_sub(stamped.sample_time_ms);
         let send_delay_ms = stamped.get_send_delay().as_millis() as u32;
         let sampled_lead_ms = apparent_age_ms.wrapping_sub(send_delay_ms).wrapping_add(1);
-        let lead_ms = match self.get_echo(clock, now) {
-            Some(ClockEcho(lead_ms)) if sampled_lead_ms.wrapping_sub(lead_ms) <= DELAY_MAX_MS => {
-                lead_ms
-            }
+        let lead_ms = match self.get_lead_ms(clock, now) {
+            Some(lead_ms) if sampled_lead_ms.wrapping_sub(lead_ms) <= DELAY_MAX_MS => lead_ms,
             _ => {
                 self.bound = Some(OffsetBound {
                     origin_ms: clock.get_origin_ms(),
@@ -412,6 +431,20 @@ mod tests {
             exchange_poses(&mut first, &mut second, 2_000_000, 6000);
             assert!(get_width_ms(exchange_poses(&mut first, &mut second, 2_500_000, 6000)) <= 20);
         }
+    }
+
+    #[test]
+    fn bounds_enclose_the_whole_interval_of_a_sample() {
+        let (mut first, mut second) = create_measured_pair();
+        let interval = [1_320_500, 1_400_300].map(|time_us| second.read_clock(time_us));
+        let (now, pose) = (second.read_clock(1_500_000), Pose::encode(&VALUES).unwrap());
+        second.clock.set_pose_interval(now, interval, pose);
+        let echo = second.pair.get_echo(&second.clock, now);
+        let message = (second.clock.stamp_pose(now).unwrap(), echo);
+        let received = first.receive_pose(1_506_000, message).unwrap();
+        assert!(received.earliest_time <= first.read_clock(1_320_500));
+        assert!(received.latest_time >= first.read_clock(1_400_300));
+        assert!(get_width_ms(Some(received)) <= 102);
     }
 
     #[test]

@@ -38,6 +38,8 @@ pub struct SiteRobot {
     pub has_omitted_changes: bool,
     /// Its last labels. Empty unless it has a known relation to the site.
     pub labels: Labels,
+    /// The hash of its key, if it is a proxied vehicle of the site.
+    pub proxied_key_hash: Option<qlease_core::Digest>,
 }
 
 impl SiteRobot {
@@ -56,6 +58,11 @@ impl SiteRobot {
             relation,
             has_omitted_changes: details.facts.omitted_sequence > 0,
             labels: labels.cloned().unwrap_or_default(),
+            proxied_key_hash: (details.record.enrolment.as_ref())
+                .filter(|enrolment| {
+                    relation == Some(SiteRelation::Member) && enrolment.terms.is_proxied()
+                })
+                .map(|enrolment| enrolment.key_hash),
         }
     }
 }

@@ -52,6 +52,16 @@ impl Robot {
         self.peers.pose_clock.set_pose(now, sample_time, pose);
     }
 
+    /// Does [`Self::set_pose`] for a pose that was sampled at an unknown time within `interval`.
+    pub fn set_pose_interval(
+        &mut self,
+        now: MonotonicTime,
+        interval: [MonotonicTime; 2],
+        pose: Pose,
+    ) {
+        self.peers.pose_clock.set_pose_interval(now, interval, pose);
+    }
+
     /// Returns the newest argument of [`Self::set_pose`] with the time of its sample.
     pub fn get_pose(&self) -> Option<(MonotonicTime, Pose)> {
         self.peers.pose_clock.get_pose()

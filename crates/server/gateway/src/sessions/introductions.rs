@@ -185,8 +185,12 @@ impl PathGrid {
                 {
                     continue;
                 }
-                let approach_m2 = own.compute_approach_m2(path, now, horizon.as_secs_f32());
                 let radius_m = own.radius_m.max(path.radius_m);
+                // Proxied vehicles check no neighbour, and have no radius.
+                if radius_m <= RADIUS_MARGIN_M {
+                    continue;
+                }
+                let approach_m2 = own.compute_approach_m2(path, now, horizon.as_secs_f32());
                 if approach_m2 <= radius_m.powi(2) {
                     let approach_m2 =
                         own.compute_approach_m2(path, now, imminent_horizon.as_secs_f32());
@@ -308,6 +312,23 @@ mod tests {
         assert_eq!(search(START + PATH_DURATION), []);
         let shard = grid.select_shard(&(0, [0, 0])).lock();
         assert_eq!(shard[&(0, [0, 0])].len(), CELL_PATH_COUNT_MAX);
+    }
+
+    #[test]
+    fn robots_without_a_radius_are_introduced_only_to_those_with_one() {
+        let grid = PathGrid::default();
+        let paths = [(0, 0.0), (1, 0.0), (2, 5.0)].map(|(index, neighbour_radius_m)| {
+            let pose = PoseValues {
+                neighbour_radius_m,
+                ..create_pose([f64::from(index * index), 0.0], [0.0; 2])
+            };
+            Path::new(GrantIndex(index), &pose, START)
+        });
+        paths
+            .iter()
+            .for_each(|&path| grid.replace_path(&mut None, Some(path)));
+        let counts = paths.map(|path| grid.find_near_robots(START, &path, [HORIZON; 2]).len());
+        assert_eq!(counts, [1, 1, 2]);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use super::availability::Availability;
 use super::contact::VerdictSummary;
 use super::context::WorkerContext;
 use super::neighbours::Neighbours;
+use super::proxied::ProxiedVehicle;
 use super::robot::RobotProfile;
 use crate::metrics::{BootCurve, Counter, Latency, RenewalTracker};
 use crate::time::RunTime;
@@ -27,6 +28,8 @@ const CHECK_PHASE_STEP_US: i64 = 61_803;
 
 pub(super) struct Application {
     pub(super) core: Robot,
+    /// Present if the core runs in a proxy.
+    pub(super) vehicle: Option<Box<ProxiedVehicle>>,
     profile: RobotProfile,
     booted_at: RunTime,
     next_check_at: RunTime,
@@ -64,7 +67,12 @@ impl Application {
         let seed = Digest::compute("simulated robot boot", &boot).0;
         let mut core = Robot::new(config, key, seed, reading)
             .expect("the settings, gateway count and trust bundle were validated");
-        core.enable_grant_table(grant_table);
+        let vehicle = (world.get_scenario().motion.as_ref())
+            .filter(|_| world.is_proxied(profile.index))
+            .map(|motion| ProxiedVehicle::new(world, motion, &profile, now).into());
+        if vehicle.is_none() {
+            core.enable_grant_table(grant_table);
+        }
         if let Some(preview) = &context.fleet.options.epoch_preview {
             core.set_epoch_preview(preview.clone());
         }
@@ -77,6 +85,7 @@ impl Application {
             neighbours: Neighbours::new(world, profile.index, now),
             availability: Availability::new(profile.site, now),
             core,
+            vehicle,
             profile,
         }
     }
@@ -107,6 +116,7 @@ impl Application {
         core_timeout
             .min(self.next_check_at)
             .min(self.verdict_timeout)
+            .min((self.vehicle.as_ref()).map_or(RunTime::MAX, |vehicle| vehicle.poll_timeout()))
     }
 
     pub(super) fn poll_renewal_timeout(&self) -> RunTime {
@@ -201,6 +211,7 @@ impl Application {
     }
 
     fn account_time(&mut self, context: &mut WorkerContext, now: RunTime) {
+        self.availability.is_proxied = self.vehicle.is_some();
         let period = self.availability.account_time(&mut context.recorder, now);
         let period_us = context.to_unix_us(period.start)..context.to_unix_us(period.end);
         context
@@ -215,10 +226,11 @@ impl Application {
         self.next_check_at = find_next_check(&self.profile, now);
         self.update_motion_mode(context, now);
         self.record_missing_renewals(context, now);
-        self.availability.is_eligible = context
-            .fleet
-            .eligibility
-            .is_eligible(self.profile.index, now);
+        self.availability.is_eligible = self.vehicle.is_none()
+            && context
+                .fleet
+                .eligibility
+                .is_eligible(self.profile.index, now);
         self.availability.is_slowed_by_neighbour =
             self.neighbours
                 .check_surroundings(context, &self.profile, &mut self.core, now);

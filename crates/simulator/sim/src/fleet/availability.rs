@@ -14,6 +14,8 @@ pub(super) struct Availability {
     /// The true time at which the robot's lease ends, so a lapse between two checks counts exactly.
     pub(super) normal_until: RunTime,
     pub(super) is_eligible: bool,
+    /// A proxied vehicle has no limit and no airtime of its own, so its time would dilute the figures.
+    pub(super) is_proxied: bool,
     /// Whether an eligible neighbour is untrusted.
     pub(super) is_limited: bool,
     /// Whether one is untrusted after the grace period of its contact.
@@ -30,6 +32,7 @@ impl Availability {
             mode_counts: ModeCounts::default(),
             normal_until: RunTime::MIN,
             is_eligible: false,
+            is_proxied: false,
             is_limited: false,
             distrusts_neighbour: false,
             is_slowed_by_neighbour: false,
@@ -41,8 +44,10 @@ impl Availability {
         let (start, end) = (self.accounted_until, now.max(self.accounted_until));
         let lapse = self.normal_until.clamp(start, end);
         let (elapsed_us, conservative_us) = ((end.0 - start.0) as u64, (end.0 - lapse.0) as u64);
-        recorder.add_count(self.site, Counter::RunningUs, elapsed_us);
-        recorder.add_count(self.site, Counter::NormalUs, elapsed_us - conservative_us);
+        if !self.is_proxied {
+            recorder.add_count(self.site, Counter::RunningUs, elapsed_us);
+            recorder.add_count(self.site, Counter::NormalUs, elapsed_us - conservative_us);
+        }
         if self.is_slowed_by_neighbour {
             let normal_us = elapsed_us - conservative_us;
             recorder.add_count(self.site, Counter::SlowedByNeighbourUs, normal_us);

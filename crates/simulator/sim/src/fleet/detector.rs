@@ -79,6 +79,9 @@ impl Detector {
             return;
         }
         self.import_pair_keys(context, profile, core, now);
+        if world.is_proxied(profile.index) {
+            return;
+        }
         let monotonic = profile.read_clocks(context, now).monotonic;
         let measurement = self.sensors.measure_scene(
             (world, &self.motion, &self.settings),

@@ -81,10 +81,14 @@ impl RobotGroup {
                 access_point = group.context.add_access_point(index);
             }
             let (site, radio) = (world.find_site(index), &mut group.context.radio);
+            let station = access_point.map(|access_point| radio.add_station(access_point));
+            let is_proxied = world.is_proxied(index);
             group.links.push(Link {
                 slot,
                 site,
-                station: access_point.map(|access_point| radio.add_station(access_point)),
+                station: station.filter(|_| !is_proxied),
+                vehicle_station: station.filter(|_| is_proxied),
+                is_proxied,
                 access_point: first_robot,
                 reach: Reach::Nobody,
                 is_isolated: false,
@@ -165,6 +169,11 @@ impl RobotGroup {
                 Direction::Outbound => link.forward_datagram(context, frame.remote, &frame.payload),
                 Direction::Multicast => {
                     self.robots[frame.slot].handle_multicast(context, &frame.payload)
+                }
+                Direction::Broker => {
+                    self.robots[frame.slot]
+                        .handle_broker_frame(context.clock.now(), &frame.payload);
+                    self.arm_timer(frame.slot, RunTime::MIN);
                 }
                 Direction::Inbound => {
                     let (robot, now) = (&mut self.robots[frame.slot], context.clock.now());

@@ -29,6 +29,8 @@ pub(super) enum Direction {
     Outbound,
     /// Inbound, from the gateways' multicast group.
     Multicast,
+    /// Between a proxied vehicle and its broker, in either direction.
+    Broker,
 }
 
 /// Whom a robot can reach, from least to most.
@@ -42,8 +44,11 @@ pub(super) enum Reach {
 pub(super) struct Link {
     pub(super) slot: usize,
     pub(super) site: usize,
-    /// `None` on a network without radio emulation.
+    /// `None` on a network without radio emulation, and for a core that runs in a proxy.
     pub(super) station: Option<StationId>,
+    /// The station of a proxied vehicle, which carries only MQTT.
+    pub(super) vehicle_station: Option<StationId>,
+    pub(super) is_proxied: bool,
     /// The first robot of the station's access point.
     pub(super) access_point: RobotIndex,
     pub(super) reach: Reach,
@@ -54,7 +59,7 @@ pub(super) struct Link {
 impl Link {
     /// Associates the station with the access point at which `robot` starts.
     pub(super) fn move_station(&mut self, context: &mut WorkerContext, robot: RobotIndex) {
-        if let Some(station) = self.station {
+        if let Some(station) = self.station.or(self.vehicle_station) {
             self.access_point = find_access_point_start(&context.fleet.world, robot);
             let access_point = context.access_points[&self.access_point];
             context.radio.move_station(station, access_point);
@@ -101,7 +106,9 @@ impl Link {
             recorder.add_count(self.site, Counter::Frames, 1);
         };
         let Some(station) = self.station else {
-            count_frame(&mut context.recorder);
+            if !self.is_proxied {
+                count_frame(&mut context.recorder);
+            }
             return Some(payload);
         };
         let frame = Frame {

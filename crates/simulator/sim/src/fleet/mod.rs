@@ -17,6 +17,7 @@ mod multicast;
 mod neighbours;
 mod partition;
 mod prefetch;
+mod proxied;
 mod robot;
 mod sensors;
 mod socket;

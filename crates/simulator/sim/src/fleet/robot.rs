@@ -110,6 +110,9 @@ impl SimulatedRobot {
         let (Power::On, Some(application)) = (self.power, &mut self.application) else {
             return;
         };
+        if let Some(vehicle) = &mut application.vehicle {
+            vehicle.handle_timeout(context, (&self.profile, link), &mut application.core, now);
+        }
         application.handle_timeout(context, now);
         if let Some(hook) = self.hook.as_mut().filter(|hook| hook.poll_timeout() <= now) {
             hook.handle_timeout(now, &mut application.core, &mut self.hook_actions);
@@ -145,6 +148,13 @@ impl SimulatedRobot {
             application.handle_datagram(context, now, source, datagram);
         }
         self.flush_outputs(context, link, now);
+    }
+
+    pub(super) fn handle_broker_frame(&mut self, now: RunTime, payload: &[u8]) {
+        let application = self.application.as_mut();
+        if let Some(vehicle) = application.and_then(|application| application.vehicle.as_mut()) {
+            vehicle.handle_frame(now, payload);
+        }
     }
 
     pub(super) fn handle_multicast(&mut self, context: &mut WorkerContext, datagram: &[u8]) {

@@ -102,7 +102,10 @@ pub(crate) fn create_enrolment(world: &World, robot: RobotIndex) -> RobotChange 
             expected_version: 0,
             key_hash: world.derive_robot_key(robot).get_key_hash(),
             site_id: SiteId::from_name(&world.get_scenario().sites[world.find_site(robot)].name),
-            admission: world.get_working_zones(robot).into(),
+            admission: qlease_core::Admission {
+                zones: world.get_working_zones(robot),
+                terms: world.get_grant_terms(robot),
+            },
             labels: Labels::default(),
         },
     }

@@ -25,8 +25,12 @@ pub struct Motion {
     pub separation_m: Option<f64>,
     /// The mean time between a robot's emergency stops.
     pub stop_interval_s: f64,
-    /// The share of vehicles whose poses a proxy sends. Only 0 is simulated.
+    /// The share of vehicles whose poses a proxy sends.
     pub proxied_percent: f64,
+    /// The positions that such a vehicle publishes each second.
+    pub proxied_rate_hz: f64,
+    /// What the broker and the wired network add to each of its messages, in either direction.
+    pub broker_delay_ms: f64,
     /// Whether robots drive their routes back and forth without end, instead of for the run's duration.
     pub is_endless: bool,
 }
@@ -44,6 +48,8 @@ impl Default for Motion {
             separation_m: None,
             stop_interval_s: 60.0,
             proxied_percent: 0.0,
+            proxied_rate_hz: 5.0,
+            broker_delay_ms: 5.0,
             is_endless: false,
         }
     }
@@ -86,6 +92,10 @@ impl Motion {
     /// Returns the least distance between the centres of two robots.
     pub(crate) fn get_body_size_m(&self) -> f64 {
         self.select_value(0.7, 0.99)
+    }
+
+    pub(crate) fn get_broker_delay(&self) -> std::time::Duration {
+        std::time::Duration::from_secs_f64(self.broker_delay_ms / 1000.0)
     }
 
     pub(crate) fn get_position_sigma_m(&self) -> f64 {

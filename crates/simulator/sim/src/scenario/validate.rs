@@ -217,7 +217,21 @@ impl Scenario {
             motion.stop_interval_s,
             1.0..=f64::INFINITY,
         )?;
-        check_range("motion.proxied_percent", motion.proxied_percent, 0.0..=0.0)?;
+        check_range(
+            "motion.proxied_percent",
+            motion.proxied_percent,
+            0.0..=100.0,
+        )?;
+        check_range(
+            "motion.proxied_rate_hz",
+            motion.proxied_rate_hz,
+            0.1..=100.0,
+        )?;
+        check_range(
+            "motion.broker_delay_ms",
+            motion.broker_delay_ms,
+            0.0..=10_000.0,
+        )?;
         motion
             .create_settings()
             .validate()

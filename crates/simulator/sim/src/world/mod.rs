@@ -123,6 +123,19 @@ impl World {
         RandomStream::new(self.field, Stream::Noise, robot.into(), boot_time.0 as u64)
     }
 
+    /// Returns whether `robot` has no agent. Any range of robots has its share, to within one robot.
+    pub(crate) fn is_proxied(&self, robot: RobotIndex) -> bool {
+        self.scenario.motion.as_ref().is_some_and(|motion| {
+            let phase = self.field.sample_fraction(Stream::Proxied, 0, 0);
+            let share = motion.proxied_percent / 100.0;
+            (phase + f64::from(robot) * share).fract() < share
+        })
+    }
+
+    pub(crate) fn get_grant_terms(&self, robot: RobotIndex) -> qlease_core::GrantTerms {
+        qlease_core::GrantTerms::default().with_proxied(self.is_proxied(robot))
+    }
+
     /// Returns the robot of `site` for which [`Self::get_robot_id`] gives `robot_id`.
     pub(crate) fn find_robot(&self, site: usize, robot_id: &RobotId) -> Option<RobotIndex> {
         let suffix = robot_id
@@ -296,7 +309,7 @@ impl World {
                     index: GrantIndex(index),
                     key_hash: self.derive_robot_key(robot).get_key_hash(),
                     zones: self.get_working_zones(robot),
-                    terms: Default::default(),
+                    terms: self.get_grant_terms(robot),
                     version: 1,
                 });
             GrantTable::from_grants(SiteVersion(0), grants).unwrap_or_default()

@@ -20,6 +20,7 @@ pub(crate) enum Stream {
     Routes,
     Noise,
     Victims,
+    Proxied,
 }
 
 /// A counter-based generator: SplitMix64's finalizer applied to each coordinate in turn.

@@ -7,7 +7,6 @@ mod import;
 mod inspect;
 mod join;
 mod selector;
-mod watch;
 
 use std::path::PathBuf;
 
@@ -38,16 +37,6 @@ pub enum RobotCommand {
         #[command(flatten)]
         selector: SelectorArguments,
     },
-    /// Follow the robots that a site must not let move, for the VDA 5050 bridge
-    #[command(hide = true)]
-    Watch {
-        /// The site of the bridge
-        #[arg(long)]
-        site: String,
-        /// A label that identifies a robot's hardware; repeat for several
-        #[arg(long = "label-key", value_name = "KEY", required = true)]
-        label_keys: Vec<String>,
-    },
 }
 
 pub async fn run_command(
@@ -58,13 +47,9 @@ pub async fn run_command(
         RobotCommand::Change(change) if change.removes_trust() => {
             session_arguments.connect_for_removals()?
         }
-        RobotCommand::Watch { .. } => session_arguments.connect_for_removals()?,
         _ => session_arguments.connect_fleet()?,
     };
     match command {
-        RobotCommand::Watch { site, label_keys } => {
-            watch::watch_robots(&session.fleet, &site, &label_keys, session_arguments).await
-        }
         RobotCommand::List(selector) => {
             inspect::list_robots(&selector.into_selector()?, session).await
         }

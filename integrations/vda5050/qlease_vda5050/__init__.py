@@ -1,1 +1,0 @@
-"""Pauses revoked robots through VDA 5050 over MQTT."""
