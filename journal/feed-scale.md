@@ -43,6 +43,6 @@ No robot slowed, and at 90 ms `incident` had 226 to 255 ms on ten further seeds.
 whole channel. On a tenth of it, `tenth-of-radio` needed 979 to 1,109 µs instead of 912 to 932 on three seeds, and one collapsed: 17% limited time and 1.5% without
 a lease. The 22 headers of a renewal add a fourth frame, and notices no longer share frames. So the interval is 250 ms again, and **the target of 250 ms is missed** at about 370.
 
-Robots pay for every version, so only notices that need no version can meet both targets. That leaves notices for pending revocations.
+Robots pay for every version, so only notices that need no version can meet both targets. That leaves [notices for pending revocations](pending-notices.md), which were built later.
 
 One part stayed: a thin uplink gets updates over 1 KiB as one [download](grant-downloads.md).

@@ -43,6 +43,9 @@ pub(crate) struct Rules {
     pub(crate) keeps_proofs_by_gateway: bool,
     pub(crate) checks_notice_version: bool,
     pub(crate) discards_outdated_notices: bool,
+    pub(crate) awaits_pending_revocation: bool,
+    pub(crate) renewal_ends_dispute: bool,
+    pub(crate) accepts_proofs_after_dispute: bool,
     /// How many of its two gateways must report a robot's own removal.
     pub(crate) withdrawal_notice_count: usize,
     pub(crate) removes_cached_grants: bool,
@@ -97,6 +100,9 @@ impl Default for Rules {
             keeps_proofs_by_gateway: true,
             checks_notice_version: true,
             discards_outdated_notices: true,
+            awaits_pending_revocation: true,
+            renewal_ends_dispute: true,
+            accepts_proofs_after_dispute: true,
             withdrawal_notice_count: 2,
             removes_cached_grants: true,
             discards_proofs_after_gap: true,
@@ -156,7 +162,7 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 44] = {
+pub(crate) const MUTANTS: [Mutant; 47] = {
     use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures, Transfer};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
@@ -189,6 +195,9 @@ pub(crate) const MUTANTS: [Mutant; 44] = {
         ("notice-cancels-all-proofs", Notice, |rules| rules.keeps_proofs_by_gateway = false),
         ("notice-affects-newer-grant", Notice, |rules| rules.checks_notice_version = false),
         ("notice-outlives-reinstatement", Notice, |rules| rules.discards_outdated_notices = false),
+        ("header-refutes-pending-notice", Notice, |rules| rules.awaits_pending_revocation = false),
+        ("dispute-times-out-despite-renewal", Notice, |rules| rules.renewal_ends_dispute = false),
+        ("dispute-blocks-later-proofs", Notice, |rules| rules.accepts_proofs_after_dispute = false),
         ("one-notice-withdraws-lease", Notice, |rules| rules.withdrawal_notice_count = 1),
         ("grant-outlives-removal", CarryOver, |rules| rules.removes_cached_grants = false),
         ("proofs-outlive-gap", CarryOver, |rules| rules.discards_proofs_after_gap = false),

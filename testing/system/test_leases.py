@@ -3,6 +3,7 @@
 from .harness import (
     Cluster,
     Console,
+    Sandbox,
     TcpProxy,
     UdpProxy,
     assert_holds,
@@ -11,6 +12,7 @@ from .harness import (
     wait_for_full_speed,
     wait_until,
 )
+from .harness.peers import REPLICA_IDS, PeerNetwork
 
 
 def test_revocation_ends_lease_and_trust(shared_cluster: Cluster) -> None:
@@ -60,3 +62,21 @@ def test_revocation_needs_reachable_replicas(cluster: Cluster) -> None:
     result = remote.run_qlease("robot revoke amr-1 --reason test --yes --timeout 1", check=False)
     assert result.returncode != 0
     assert cluster.get_robot_statuses() == {"amr-1": "active"}
+
+
+def test_revocation_ends_trust_before_its_block(sandbox: Sandbox) -> None:
+    cluster = Cluster(sandbox)
+    network = PeerNetwork(cluster)
+    cluster.start_cluster()
+    cluster.start_gateways(2)
+    suspect, witness = cluster.start_agents("amr-1", "amr-2")
+    wait_for_full_speed([suspect, witness])
+    network.block_links(REPLICA_IDS[:4], REPLICA_IDS[4:])
+    revocation = cluster.start_change("robot revoke", suspect.robot_id)
+    wait_until(lambda: witness.get_limit_reason([suspect.robot_id]), "the trust ends")
+    assert witness.get_limit_reason([suspect.robot_id]) == "grant_removed"
+    assert not suspect.has_lease()
+    network.blocked_directions = set()
+    assert revocation.wait_for_exit() == 0
+    cluster.submit_change("robot reinstate", suspect.robot_id)
+    wait_for_full_speed([suspect, witness])

@@ -153,6 +153,7 @@ impl Feed {
             | FeedMessage::NextBundle { .. }
             | FeedMessage::Key(_)
             | FeedMessage::SealedClosing(..)
+            | FeedMessage::PendingRevocations { .. }
             | FeedMessage::UnknownSite
             | FeedMessage::Refused(_) => None,
         }
@@ -221,6 +222,11 @@ impl Feed {
             FeedMessage::Update(_) if behaviours.begin_action(Behaviour::SignStaleState) => {
                 return None;
             }
+            FeedMessage::PendingRevocations { indexes, .. }
+                if behaviours.begin_action(Behaviour::FalseHistory) =>
+            {
+                indexes.iter_mut().for_each(|index| index.0 ^= 1);
+            }
             FeedMessage::Update(update) if behaviours.begin_action(Behaviour::FalseHeight) => {
                 update.header.version.0 = u64::MAX - update.header.version.0 % 2;
             }
@@ -234,6 +240,7 @@ impl Feed {
             | FeedMessage::NextBundle { .. }
             | FeedMessage::Key(_)
             | FeedMessage::SealedClosing(..)
+            | FeedMessage::PendingRevocations { .. }
                 if behaviours.begin_action(Behaviour::SignStaleState) =>
             {
                 return None;

@@ -65,7 +65,11 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
                 changes: vec![GrantChange::Set(membership.grant.clone())],
             })),
             DeliveryItem::Grant(membership),
-            DeliveryItem::Removed { peer, site_version },
+            DeliveryItem::Removed {
+                peer,
+                site_version,
+                is_pending: true,
+            },
             DeliveryItem::Schedule(Schedule {
                 shift_ms: -100,
                 outage_ms: 500,

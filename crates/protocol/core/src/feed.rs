@@ -34,6 +34,9 @@ pub const FEED_MESSAGE_SIZE_MAX: usize = 8 << 20;
 /// Seven copies for two gateways take 230 ms of 2 Mbit/s. A gateway requests larger ones as deltas.
 pub const UPDATE_SIZE_MAX: usize = 4 << 10;
 
+/// The most indexes in one [`FeedMessage::PendingRevocations`].
+pub const PENDING_INDEX_COUNT_MAX: usize = 64;
+
 /// The most changes in a [`SiteUpdate`]: one for each grant index.
 const CHANGE_COUNT_MAX: usize = LEAF_COUNT_MAX as usize;
 
@@ -146,6 +149,14 @@ pub enum FeedMessage {
     Key(PublicKey),
     /// The replica's sealed closing for the next bundle with this hash.
     SealedClosing(Digest, crate::epoch_preview::SealedClosing),
+    /// Grants whose unconditional revocations the replica has verified, and which wait for a block (R12).
+    PendingRevocations {
+        /// The site version to which `indexes` refer, or an earlier one.
+        version: SiteVersion,
+        /// The indexes of the grants.
+        #[borsh(deserialize_with = "read_bounded_vec::<_, _, PENDING_INDEX_COUNT_MAX>")]
+        indexes: Vec<GrantIndex>,
+    },
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

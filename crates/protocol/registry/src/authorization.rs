@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{ClusterId, Digest, SiteId};
+use qlease_core::{ClusterId, Digest, GrantIndex, SiteId};
 
 use crate::{
     Command, Configuration, DecisionDigest, JoinToken, JoinTokenKey, Operator, Registry,
@@ -209,6 +209,27 @@ impl Registry {
         site_ids
             .filter(|site_id| role.can_change_site(*site_id))
             .collect()
+    }
+
+    /// Lists the grants that `verified` revokes in any block, unless another decision precedes it (R12).
+    /// Gateways end trust in them before the commit, so no condition or limit may apply to an entry.
+    pub fn list_certain_revocations(
+        &self,
+        verified: &VerifiedDecision,
+    ) -> Vec<(SiteId, GrantIndex)> {
+        let (signed, digest) = (verified.get_signed(), verified.get_digest());
+        let is_guarded = (self.removal_guards).has_guard(signed.decision.author, digest);
+        let (Ok(role), false) = (self.authorize_decision(signed), is_guarded) else {
+            return Vec::new();
+        };
+        let changes = signed.decision.command.get_robot_changes().iter();
+        let revocations = changes.take_while(|change| change.action == RobotAction::Revoke);
+        Vec::from_iter(revocations.filter_map(|change| {
+            let record = self.get_robot(&change.robot_id)?;
+            change.action.check_entry(role, record).ok()?;
+            let enrolment = record.get_active_enrolment()?;
+            Some((enrolment.site_id, enrolment.grant_index))
+        }))
     }
 
     pub(crate) fn authenticate_decision(

@@ -55,6 +55,10 @@ impl RemovalGuards {
         }))
     }
 
+    pub(crate) fn has_guard(&self, author: Digest, digest: DecisionDigest) -> bool {
+        self.0.contains_key(&(author, digest))
+    }
+
     /// Returns the previous value.
     pub(crate) fn set_guard(
         &mut self,

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::{
-    Closing, Epoch, GrantTree, Height, MonotonicTime, SigningKey, SiteId, TrustBundle,
+    Closing, Epoch, GrantIndex, GrantTree, Height, MonotonicTime, SigningKey, SiteId, SiteVersion,
+    TrustBundle,
 };
 use qlease_registry::{ClientResponse, DecisionRecord, GatewayKeys, ReplicaStatus, Response};
 
@@ -41,6 +42,8 @@ pub(crate) enum LedgerEvent {
     Committed { height: Height },
     /// R8: the times from which the attester must leave out a site.
     Deadlines(Deadlines),
+    /// R12: the grants that new pending decisions revoke, each with its site's version.
+    RevocationsPending(Vec<(SiteId, SiteVersion, GrantIndex)>),
     /// The encoded feed message of the change that ends `closed_epoch` (R11).
     EpochChanged { closed_epoch: Epoch, frame: Bytes },
     /// The bundle that a key rotation would now produce.

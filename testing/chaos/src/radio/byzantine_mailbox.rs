@@ -120,7 +120,11 @@ pub(super) fn create_false_notices(
     Delivery {
         echo: None,
         items: robots
-            .map(|peer| DeliveryItem::Removed { peer, site_version })
+            .map(|peer| DeliveryItem::Removed {
+                peer,
+                site_version,
+                is_pending: false,
+            })
             .collect(),
     }
 }

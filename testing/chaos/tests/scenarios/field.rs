@@ -45,7 +45,7 @@ fn assert_full_speed(reports: &[Report]) {
 
 #[test]
 #[ignore = "takes over 10 s"]
-fn incident_ends_trust_and_full_speed_within_half_a_second() {
+fn incident_ends_trust_within_250_ms_and_full_speed_within_half_a_second() {
     let reports = run_seeds(
         "incident",
         "network = 'warehouse'",
@@ -53,7 +53,7 @@ fn incident_ends_trust_and_full_speed_within_half_a_second() {
     );
     assert_limits(&reports, DEGRADED, [0.01; 2]);
     assert_limits(&reports, P99, [300.0; 2]);
-    assert_limit(&reports, "burst", "trust_after_submit_p99_ms", 500.0);
+    assert_limit(&reports, "burst", "trust_after_submit_p99_ms", 250.0);
     assert_limit(&reports, "burst", "slowdown_after_submit_p99_ms", 500.0);
     assert_limit(&reports, "steady", "radio_frames_per_robot_s", 14.0);
     assert_limit(&reports, "steady", "limited_percent", 4.5);

@@ -44,6 +44,8 @@ pub enum DeliveryItem {
     Removed {
         peer: RobotId,
         site_version: SiteVersion,
+        /// Whether the revocation waited for a block, so that a later version may be the first without the grant.
+        is_pending: bool,
     },
     /// Answers a [`LeaseRequest`](super::LeaseRequest).
     Summary(Summary),
@@ -85,6 +87,7 @@ const CHAIN_VALUES_TYPE: u8 = 5;
 const SCHEDULE_TYPE: u8 = 6;
 const INTRODUCTIONS_TYPE: u8 = 7;
 const TABLE_TYPE: u8 = 8;
+const PENDING_REMOVAL_TYPE: u8 = 12;
 
 impl BorshSerialize for DeliveryItem {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -92,8 +95,13 @@ impl BorshSerialize for DeliveryItem {
             Self::Proof(proof) => proof.serialize(writer),
             Self::Exchange { peer, message } => (EXCHANGE_TYPE, peer, message).serialize(writer),
             Self::Grant(membership) => (GRANT_TYPE, membership).serialize(writer),
-            Self::Removed { peer, site_version } => {
-                (REMOVED_TYPE, peer).serialize(writer)?;
+            Self::Removed {
+                peer,
+                site_version,
+                is_pending,
+            } => {
+                let item_type = [REMOVED_TYPE, PENDING_REMOVAL_TYPE][usize::from(*is_pending)];
+                (item_type, peer).serialize(writer)?;
                 write_version(site_version, writer)
             }
             Self::Summary(summary) => (SUMMARY_TYPE, summary).serialize(writer),
@@ -127,7 +135,8 @@ impl BorshDeserialize for DeliveryItem {
                 message: ExchangeMessage::deserialize_reader(reader)?,
             },
             GRANT_TYPE => Self::Grant(Membership::deserialize_reader(reader)?),
-            REMOVED_TYPE => Self::Removed {
+            item_type @ (REMOVED_TYPE | PENDING_REMOVAL_TYPE) => Self::Removed {
+                is_pending: item_type == PENDING_REMOVAL_TYPE,
                 peer: RobotId::deserialize_reader(reader)?,
                 site_version: read_version(reader)?,
             },

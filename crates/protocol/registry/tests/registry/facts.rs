@@ -181,6 +181,27 @@ fn add_guard(
 }
 
 #[test]
+fn r12_revocation_is_certain_only_for_active_robots_of_its_author_and_without_a_guard() {
+    let mut fixture = Fixture::new();
+    for (id, site) in [("a", "north"), ("b", "north"), ("c", "south")] {
+        fixture.enrol_robot(id, site);
+    }
+    assert_eq!(fixture.apply_action("a", RobotAction::Revoke), Ok(2));
+    let changes = ["a", "b", "c", "unknown"].map(|id| (id, RobotAction::Revoke));
+    let signed = fixture.sign_changes(NORTH_OPERATOR, &changes);
+    let verified = fixture.registry.verify_decision(signed, None).unwrap();
+    assert_eq!(
+        fixture.registry.list_certain_revocations(&verified),
+        [(
+            qlease_core::SiteId::from_name("north"),
+            qlease_core::GrantIndex(1)
+        )]
+    );
+    add_guard(&mut fixture, NORTH_OPERATOR, verified.get_digest(), &[]);
+    assert_eq!(fixture.registry.list_certain_revocations(&verified), []);
+}
+
+#[test]
 fn only_its_author_can_make_a_removal_conditional() {
     let guarded = [
         Ok(2),

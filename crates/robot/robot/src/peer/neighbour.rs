@@ -59,6 +59,8 @@ pub(super) struct Introduction {
 #[derive(Clone, Copy)]
 pub(super) struct Notice {
     pub(super) site_version: SiteVersion,
+    /// Whether the revocation waited for a block, so that a later version may be the first without the grant.
+    pub(super) is_pending: bool,
     /// An upper bound on the time of its arrival.
     pub(super) received_at: WallTime,
 }

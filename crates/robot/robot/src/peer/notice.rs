@@ -26,6 +26,8 @@ const INCIDENT_DURATION: Duration = Duration::from_secs(10);
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 /// The time from a dispute to its renewal, in which an overtaken first notice can arrive.
 const DISPUTE_DELAY: Duration = Duration::from_millis(20);
+/// How long a pending revocation can wait for its paced block. No header can decide a dispute sooner.
+const BLOCK_DELAY: Duration = Duration::from_millis(280);
 /// The time between its renewals, while the gateways lack the certificate of the notice's version.
 const DISPUTE_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A revoked robot gets no header. Without a renewal in this time, it believes the notice of a gateway
@@ -60,7 +62,14 @@ struct Evidence {
 impl NoticeSource {
     /// Returns whether `notice` still applies, and suspends the gateway if `evidence` refutes it.
     fn review_notice(&mut self, now: MonotonicTime, notice: Notice, evidence: Evidence) -> bool {
-        let is_false = if evidence.certified_version < notice.site_version {
+        // A header can show the grant while its revocation waits, so only the timeout refutes that notice.
+        let applies_to_grant = (evidence.granted_since.filter(|_| notice.is_pending))
+            .map(|since| since < notice.site_version);
+        if applies_to_grant == Some(false) {
+            return false;
+        }
+        let is_waiting = applies_to_grant.is_some();
+        let is_false = if is_waiting || evidence.certified_version < notice.site_version {
             evidence.issue_time >= notice.received_at + CONFIRMATION_TIMEOUT
         } else {
             evidence
@@ -70,7 +79,8 @@ impl NoticeSource {
         if is_false {
             self.suspended_until = now + SUSPENSION_DURATION;
         }
-        now >= self.suspended_until && notice.site_version >= evidence.certified_version
+        now >= self.suspended_until
+            && (is_waiting || notice.site_version >= evidence.certified_version)
     }
 }
 
@@ -114,6 +124,7 @@ impl PeerSet {
         gateway: usize,
         robot_id: &RobotId,
         site_version: SiteVersion,
+        is_pending: bool,
     ) {
         // A suspended gateway may still confirm this robot's removal, which ends the requests through it.
         let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
@@ -129,6 +140,7 @@ impl PeerSet {
         };
         let notice = Notice {
             site_version,
+            is_pending,
             received_at: bounds.latest,
         };
         let create_evidence = |granted_since| Evidence {
@@ -185,8 +197,9 @@ impl PeerSet {
             }
             neighbour.request = RequestState::READY;
             if was_trusted && now < neighbour.proof_deadline {
-                neighbour.disputed_at = Some(now);
-                self.dispute_timeout = self.dispute_timeout.min(now + DISPUTE_DELAY);
+                let disputed_at = now + BLOCK_DELAY * is_pending.into();
+                neighbour.disputed_at = Some(disputed_at);
+                self.dispute_timeout = self.dispute_timeout.min(disputed_at + DISPUTE_DELAY);
             } else if was_trusted {
                 let is_incident = self
                     .removal_seen_at
@@ -261,7 +274,9 @@ impl PeerSet {
                 .filter_map(|mailbox| mailbox.notice);
             neighbour.needs_proofs()
                 && neighbour.get_zones(&self.cache, now).is_ok()
-                && notices.any(|notice| notice.site_version > self.cache.certified_version)
+                && notices.any(|notice| {
+                    notice.is_pending || notice.site_version > self.cache.certified_version
+                })
         };
         let times = self
             .neighbours

@@ -40,8 +40,12 @@ impl PeerSet {
             DeliveryItem::Grant(membership) => {
                 return self.handle_grant(context, Some(gateway), membership);
             }
-            DeliveryItem::Removed { peer, site_version } => {
-                return self.handle_notice(context, gateway, &peer, site_version);
+            DeliveryItem::Removed {
+                peer,
+                site_version,
+                is_pending,
+            } => {
+                return self.handle_notice(context, gateway, &peer, site_version, is_pending);
             }
             DeliveryItem::Introductions(indexes) => {
                 return self.handle_introductions(context, gateway, &indexes);

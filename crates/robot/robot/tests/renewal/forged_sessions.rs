@@ -39,6 +39,7 @@ fn forge_replies(hello: &Hello, site_version: SiteVersion) -> [Vec<u8>; 2] {
     let delivery = Delivery {
         echo: None,
         items: vec![DeliveryItem::Removed {
+            is_pending: false,
             peer: hello.robot.clone(),
             site_version,
         }],

@@ -15,8 +15,8 @@ use indexmap::IndexSet;
 use qlease_core::feed::SiteUpdate;
 use qlease_core::radio::{LeaseQuery, Membership, ObjectId};
 use qlease_core::{
-    ClockReading, Digest, Epoch, Grant, MerkleTree, MonotonicTime, ReplicaId, SignedTime, SiteId,
-    SiteVersion, TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
+    ClockReading, Digest, Epoch, Grant, GrantIndex, MerkleTree, MonotonicTime, ReplicaId,
+    SignedTime, SiteId, SiteVersion, TimeCertificate, TimeNonce, Timing, TrustBundle, WallTime,
 };
 
 pub(crate) use self::documents::Document;
@@ -53,6 +53,8 @@ const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
 pub(crate) enum Publication {
     /// An update that a correct replica has committed, before its certificate.
     Committed(SiteUpdate),
+    /// Grants whose revocations wait for a block at a correct replica, each with that replica's version.
+    PendingRevocations(Vec<(GrantIndex, SiteVersion)>),
     /// A newer certified version, or more grants of the current one. Its attestations follow.
     Site(SiteTransition),
     /// The attestations of the current version: at least a quorum, in replica order.
@@ -144,6 +146,9 @@ impl Catalog {
     pub(crate) fn apply_publication(&mut self, now: MonotonicTime, publication: Publication) {
         match publication {
             Publication::Committed(update) => self.site.record_committed_update(now, update),
+            Publication::PendingRevocations(grants) => {
+                self.site.record_pending_revocations(now, grants)
+            }
             Publication::Site(transition) => {
                 self.site.apply_transition(now, transition);
                 let superseded = self.superseded_offers.iter_mut().map(|(_, offer)| offer);

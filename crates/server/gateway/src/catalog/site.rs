@@ -190,9 +190,26 @@ impl Site {
         (self.committed_version, self.committed_at) = (version, now);
     }
 
+    /// Records the deletion of each of `grants` that is unchanged since its version. A lagging replica
+    /// can announce a revocation that has been applied and lifted.
+    pub(super) fn record_pending_revocations(
+        &mut self,
+        now: MonotonicTime,
+        grants: Vec<(GrantIndex, SiteVersion)>,
+    ) {
+        for (index, version) in grants {
+            if self.change_versions.is_in_table(index, version)
+                && let Some(robot) = self.robots.get(&index)
+            {
+                (self.deletions).record_pending(now, robot, self.committed_version.next());
+            }
+        }
+    }
+
     /// Discards the uncertified deletions if the last arrived before `time`. Updates carry no signature,
     /// so an attacker on the uplink can forge equal ones, and their effect must end with the attack.
     pub(super) fn discard_uncertified_updates(&mut self, time: MonotonicTime) {
+        self.deletions.discard_pending(time);
         if self.committed_version > self.get_version() && self.committed_at < time {
             self.deletions
                 .record_certified(Vec::new(), self.committed_version);

@@ -335,7 +335,11 @@ impl Mailbox {
             .notices
             .iter()
             .any(|notice| notice.peer == peer && !notice.is_expired(now));
-        let item = DeliveryItem::Removed { peer, site_version };
+        let item = DeliveryItem::Removed {
+            peer,
+            site_version,
+            is_pending: false,
+        };
         if !is_repeated && !self.items.contains(&item) {
             self.items.push(item);
         }

@@ -3,6 +3,7 @@
 //! Nothing here relies on who is at the other end of a connection. Attestations, clock readings and
 //! epoch changes carry signatures, and grants must hash to a header that a quorum attests.
 
+mod announcements;
 mod attestations;
 mod budget;
 mod datagrams;
@@ -33,6 +34,7 @@ use qlease_core::{
     VerifyError, codec,
 };
 
+use self::announcements::AnnouncementLog;
 use self::attestations::AttestationLog;
 use self::budget::Budget;
 use self::datagrams::DatagramPath;
@@ -108,6 +110,7 @@ struct Feed {
     state: FeedState,
     connection: Connection,
     attestations: AttestationLog,
+    announcements: AnnouncementLog,
     outlines: FeedOutlines,
     /// When the feed last ended a standby by lagging.
     lagged_at: Option<MonotonicTime>,
@@ -339,6 +342,10 @@ impl Subscriber {
             }
             FeedMessage::SealedClosing(hash, closing) => {
                 return self.handle_sealed_closing(replica, hash, closing);
+            }
+            FeedMessage::PendingRevocations { version, indexes } => {
+                self.handle_announcement(now, replica, version, indexes);
+                return Ok(());
             }
             FeedMessage::Key(key) => return self.handle_key(now, key),
             FeedMessage::CurrentEpoch(epoch) => {

@@ -210,3 +210,65 @@ fn waiting_refresh_of_a_removed_robot_is_discarded_and_one_for_it_is_refused() {
     fleet.send_proof(1, 0, Refresh);
     fleet.assert_deliveries(0, &["1: Removed 0 v2"]);
 }
+
+/// Lets each of `replicas` announce the revocation of robot 0 in `version`.
+fn announce_revocation(fleet: &mut ScriptedFleet, replicas: &[u8], version: u64) {
+    for &replica in replicas {
+        let message = FeedMessage::PendingRevocations {
+            version: SiteVersion(version),
+            indexes: vec![GrantIndex(0); 3],
+        };
+        fleet.harness.send_feed_message(replica, message).unwrap();
+    }
+}
+
+#[test]
+fn pending_revocation_needs_three_replicas_within_a_second_and_is_noticed_once() {
+    let mut fleet = ScriptedFleet::new(3);
+    fleet.send_proof(0, 1, Answer);
+    announce_revocation(&mut fleet, &[2], 1);
+    fleet.take_deliveries(1000);
+    announce_revocation(&mut fleet, &[0, 1, 0, 1], 1);
+    announce_revocation(&mut fleet, &[0, 1], 2);
+    fleet.assert_deliveries(0, &[]);
+    announce_revocation(&mut fleet, &[3, 4], 1);
+    let expected = ["0: Removed 0 v2 pending", "1: Removed 0 v2 pending"];
+    fleet.assert_deliveries(0, &expected);
+    fleet.assert_deliveries(60, &expected);
+    fleet.harness.revoke_grants(5..6);
+    fleet.harness.revoke_grants(0..1);
+    fleet.assert_deliveries(500, &[]);
+    // A repetition after the block still names the predicted version, which has the grant.
+    fleet.send_proof(2, 1, Answer);
+    fleet.assert_deliveries(0, &["1: Grant 2 v1, Answer 2, Removed 0 v2 pending"]);
+}
+
+#[test]
+fn lagging_replica_and_two_liars_cause_no_notice_for_a_reinstated_robot() {
+    let mut fleet = ScriptedFleet::new(2);
+    fleet.harness.revoke_grants(0..1);
+    let update = fleet
+        .harness
+        .commit_version(0..0, [create_keyed_grant(0, 0)]);
+    fleet.harness.publish_update(ALL, &update);
+    fleet.take_deliveries(5000);
+    announce_revocation(&mut fleet, &[0, 1], 3);
+    announce_revocation(&mut fleet, &[2], 1);
+    fleet.assert_deliveries(100, &[]);
+    announce_revocation(&mut fleet, &[3], 3);
+    fleet.assert_deliveries(0, &["0: Removed 0 v4 pending"]);
+}
+
+#[test]
+fn proofs_of_a_robot_whose_revocation_was_rejected_resume_after_a_lease_duration() {
+    let mut fleet = ScriptedFleet::new(2);
+    announce_revocation(&mut fleet, &[0, 1, 2], 1);
+    fleet.take_deliveries(2900);
+    fleet.harness.send_attestations(ALL);
+    fleet.send_proof(0, 1, Answer);
+    fleet.assert_deliveries(0, &["0: Removed 0 v2 pending"]);
+    fleet.take_deliveries(200);
+    fleet.harness.send_attestations(ALL);
+    fleet.send_proof(0, 1, Answer);
+    fleet.assert_deliveries(0, &["1: Grant 0 v1, Answer 0"]);
+}

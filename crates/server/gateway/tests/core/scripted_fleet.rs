@@ -297,7 +297,14 @@ fn describe_item(item: &DeliveryItem) -> Option<String> {
             "Grant {} v{}",
             membership.grant.robot, membership.site_version
         ),
-        DeliveryItem::Removed { peer, site_version } => format!("Removed {peer} v{site_version}"),
+        DeliveryItem::Removed {
+            peer,
+            site_version,
+            is_pending,
+        } => format!(
+            "Removed {peer} v{site_version}{}",
+            if *is_pending { " pending" } else { "" }
+        ),
         DeliveryItem::Table(TableReply::Declined(count)) => format!("Declined {count}"),
         DeliveryItem::Table(TableReply::Part(part)) => format!(
             "Table v{}..v{} {:?}",

@@ -8,6 +8,7 @@
 //! The caller must pass each method a reading taken after the previous call returned. R11: it must
 //! push the ledger's events after it takes that reading, so that no reading outlasts a suspension.
 
+mod announcements;
 mod clock_monitor;
 mod deadlines;
 mod deltas;
@@ -206,6 +207,18 @@ impl Attester {
                     self.next_tick_at = now.monotonic;
                 }
             }
+            LedgerEvent::RevocationsPending(revocations) => {
+                for &(id, version, index) in &revocations {
+                    if let Some(site) = self.sites.get_mut(&id) {
+                        site.announcements.push_index(version, index);
+                    }
+                }
+                for (id, ..) in revocations {
+                    if let Some(site) = self.sites.get_mut(&id) {
+                        site.announce_revocations(now.wall, &mut self.outbox);
+                    }
+                }
+            }
             LedgerEvent::EpochChanged {
                 closed_epoch,
                 frame,
@@ -389,6 +402,7 @@ impl Attester {
         let mut jobs = Vec::new();
         for range in ranges {
             for (id, site) in self.sites.range_mut(range) {
+                site.announce_revocations(now.wall, &mut self.outbox);
                 let is_overdue = self.deadlines.is_overdue(now.monotonic, *id);
                 let Some(signer) = signer.filter(|_| !is_overdue) else {
                     site.discard_chain();

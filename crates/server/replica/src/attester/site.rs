@@ -16,6 +16,7 @@ use qlease_core::{
 use rand::Rng;
 
 use super::EpochSigner;
+use super::announcements::AnnouncementQueue;
 use crate::link::{LinkId, Outbox, encode_frame};
 use crate::site_table::SiteTable;
 
@@ -184,6 +185,7 @@ pub(super) struct SiteAttester {
     last_signature: (Digest, WallTime),
     pub(super) subscribers: BTreeMap<LinkId, FeedFilter>,
     pub(super) table: SiteTable,
+    pub(super) announcements: AnnouncementQueue,
 }
 
 impl SiteAttester {
@@ -198,6 +200,7 @@ impl SiteAttester {
             last_signature: Default::default(),
             subscribers: BTreeMap::new(),
             table: SiteTable::default(),
+            announcements: AnnouncementQueue::default(),
         }
     }
 
@@ -308,6 +311,14 @@ impl SiteAttester {
         let receivers =
             receivers.filter(|link| !(is_large && self.subscribers[link].omits_large_updates));
         outbox.send_frame(receivers, frame);
+    }
+
+    /// Sends the queued revocations if they are due. A throttled feed has no capacity for them.
+    pub(super) fn announce_revocations(&mut self, now: WallTime, outbox: &mut Outbox) {
+        if let Some(message) = self.announcements.poll_announcement(now) {
+            let receivers = select_receivers(&self.subscribers, self.version, true);
+            outbox.send_frame(receivers, &encode_frame(&message));
+        }
     }
 
     fn broadcast_frame(&self, frame: &Bytes, outbox: &mut Outbox) {

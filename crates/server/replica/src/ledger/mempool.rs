@@ -5,7 +5,7 @@ mod holders;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
-use qlease_core::{Digest, Height, MonotonicTime, ReplicaId, SiteId};
+use qlease_core::{Digest, GrantIndex, Height, MonotonicTime, ReplicaId, SiteId, SiteVersion};
 use qlease_registry::{
     BACKLOG_SIZE_MAX, DECISION_SIZE_MAX, DecisionDigest, DecisionRecord, KeyRegistration, Outcome,
     Registry, Rejection, SignedDecision, VerifiedDecision, VerifiedSignatures,
@@ -88,6 +88,8 @@ pub(super) struct Mempool {
     pub(super) key_registrations: BTreeMap<ReplicaId, PendingRegistration>,
     pub(super) block_space: BlockSpace,
     deadlines: DeadlineTracker,
+    /// R12: the grants that new decisions revoke, each with its site's version.
+    pub(super) unannounced_revocations: Vec<(SiteId, SiteVersion, GrantIndex)>,
 }
 
 impl Mempool {
@@ -134,6 +136,10 @@ impl Mempool {
                 backlog.can_delay_decision(),
                 registry,
             );
+            let revocations = registry.list_certain_revocations(&decision).into_iter();
+            (self.unannounced_revocations).extend(revocations.filter_map(|(site, index)| {
+                Some((site, registry.get_site(site)?.get_header().version, index))
+            }));
         }
         let hash = decision.get_hash();
         let pending = PendingDecision {

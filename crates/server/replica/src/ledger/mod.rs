@@ -206,6 +206,10 @@ impl Ledger {
         self.mempool.release_oldest_decisions(now);
         // A replica that cannot vote must not count towards a quorum of holders.
         let is_enabled = self.activity.is_active();
+        let revocations = std::mem::take(&mut self.mempool.unannounced_revocations);
+        if is_enabled && !revocations.is_empty() {
+            (self.context.events).push_back(LedgerEvent::RevocationsPending(revocations));
+        }
         self.holding_reporter
             .send_reports(&mut self.context, &self.mempool, now, is_enabled);
         self.bulk.advance_distribution(

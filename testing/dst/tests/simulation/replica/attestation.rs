@@ -50,6 +50,29 @@ fn r1_expiry_is_at_most_one_interval_short_of_the_lease_duration() {
 }
 
 #[test]
+fn r12_pending_revocations_are_announced_once_and_at_most_ten_times_a_second() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.decide_command(create_site_enrolment("north", 1..=40));
+    block_consensus(&mut cluster);
+    for index in 1..=40 {
+        cluster.submit_command(&ALL, create_revocation(index));
+        cluster.run_millis(25);
+    }
+    cluster.run_millis(100);
+    for index in ALL {
+        let messages = cluster.outputs[index].other_feed_messages.iter();
+        let announcements = Vec::from_iter(messages.filter_map(|message| match message {
+            FeedMessage::PendingRevocations { indexes, .. } => Some(indexes.clone()),
+            _ => None,
+        }));
+        assert!(announcements.len() <= 12, "{announcements:?}");
+        assert_eq!(announcements[0].len(), 1);
+        let indexes = announcements.concat().into_iter().map(|index| index.0);
+        assert_eq!(Vec::from_iter(indexes), Vec::from_iter(1..=40));
+    }
+}
+
+#[test]
 fn sites_tick_at_different_instants_on_which_all_replicas_agree() {
     let mut cluster = ReplicaCluster::with_options(|options| {
         options.schedule = AttestationSchedule::new(200, 2000)

@@ -279,3 +279,76 @@ fn single_notice_in_an_incident_waits_100_ms_for_the_second_gateway_and_two_do_n
         site.assert_trust(0, 1);
     }
 }
+
+impl Site {
+    fn with_pending_revocation() -> Self {
+        let mut site = Self::with_trusted_pair(2);
+        // Version 0 of a real site has no grant, so a robot does not count from it.
+        site.revoke_robot(9);
+        site.renew_all();
+        for (gateway, receiver) in [(0, 0), (1, 0), (0, 1), (1, 1)] {
+            site.deliver_pending_notice(gateway, receiver);
+        }
+        site
+    }
+
+    /// Delivers the notice of `gateway` that the revocation of robot 1 waits for a block.
+    fn deliver_pending_notice(&mut self, gateway: usize, receiver: usize) {
+        let mut item = self.create_notice(1, 1);
+        if let DeliveryItem::Removed { is_pending, .. } = &mut item {
+            *is_pending = true;
+        }
+        self.deliver_message(Message {
+            sender: 1,
+            receiver,
+            gateway,
+            item,
+        });
+    }
+
+    /// Returns whether robot 0 still applies the notices of a gateway.
+    fn accepts_notices(&mut self) -> bool {
+        (0..2).for_each(|gateway| self.deliver_notice(gateway, 0, 0, 1));
+        !self.has_lease(0)
+    }
+}
+
+#[test]
+fn pending_notice_outlasts_the_headers_before_its_block_and_ends_with_a_reinstatement() {
+    let mut site = Site::with_pending_revocation();
+    for other_robot in [10, 11] {
+        site.revoke_robot(other_robot);
+        site.renew_all();
+        site.advance_ms(250);
+        site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+        assert!(!site.has_lease(1));
+    }
+    site.revoke_robot(1);
+    site.change_grant(1, |_| {});
+    site.renew_all();
+    site.advance_ms(2500);
+    site.assert_mutual_trust(0, 1);
+    assert!(site.accepts_notices());
+}
+
+#[test]
+fn pending_notice_of_a_rejected_revocation_ends_after_three_seconds_with_a_suspension() {
+    let mut site = Site::with_pending_revocation();
+    site.revoke_robot(10);
+    for duration_ms in [1600, 1600, 1600] {
+        site.advance_ms(duration_ms);
+        site.renew_all();
+    }
+    site.advance_ms(1500);
+    site.assert_mutual_trust(0, 1);
+    assert!(!site.accepts_notices());
+}
+
+#[test]
+fn dispute_of_a_pending_notice_waits_for_its_block_and_outlasts_an_earlier_header() {
+    let mut site = Site::with_trusted_pair(2);
+    site.deliver_pending_notice(1, 0);
+    site.revoke_robot(10);
+    site.renew_lease(0);
+    assert_eq!(site.review_disputes(0, 450), [300, 400]);
+}

@@ -331,6 +331,7 @@ impl Site {
         DeliveryItem::Removed {
             peer: get_id(robot),
             site_version: SiteVersion(self.headers.len() as u64 - 1 + version_lead),
+            is_pending: false,
         }
     }
 

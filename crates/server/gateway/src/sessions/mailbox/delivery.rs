@@ -7,7 +7,7 @@ use qlease_core::session::{
     DeliveredProof, DeliveryItem, EncodedItems, PeerName, ProofKind, RelayTimestamp,
     SYNC_PERIOD_MAX, Shedding,
 };
-use qlease_core::{Grant, GrantIndex, MonotonicTime, SiteVersion};
+use qlease_core::{Grant, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use super::{Mailbox, Origin, PendingReply};
 use crate::catalog::Catalog;
@@ -90,7 +90,12 @@ impl Mailbox {
             writer.write_grant(peer, link);
         }
         for item in std::mem::take(&mut self.items) {
-            writer.write_item(&item);
+            match item {
+                DeliveryItem::Removed {
+                    peer, site_version, ..
+                } => writer.write_notice(peer, site_version),
+                item => writer.write_item(&item),
+            }
         }
         for (peer, link) in self.links.iter_links() {
             if has_proofs {
@@ -103,10 +108,7 @@ impl Mailbox {
             }
         }
         for notice in &self.notices {
-            writer.write_item(&DeliveryItem::Removed {
-                peer: notice.peer.clone(),
-                site_version: notice.site_version,
-            });
+            writer.write_notice(notice.peer.clone(), notice.site_version);
         }
         if !reply.introductions.is_empty() {
             let peers = reply.introductions.iter().map(|(peer, _)| *peer);
@@ -231,6 +233,15 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
             pose: stored.pose,
             proof: stored.proof,
         }));
+    }
+
+    fn write_notice(&mut self, peer: RobotId, site_version: SiteVersion) {
+        let is_pending = (self.catalog.site.deletions).is_predicted(&peer, site_version);
+        self.write_item(&DeliveryItem::Removed {
+            peer,
+            site_version,
+            is_pending,
+        });
     }
 
     fn write_item(&mut self, item: &DeliveryItem) {
