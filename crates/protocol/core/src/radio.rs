@@ -211,6 +211,9 @@ pub enum RefusalReason {
     Pending,
     #[error("robot holds an epoch or a site version that the gateway's cluster has not reached")]
     OtherCluster,
+    /// Only a sync gets it.
+    #[error("gateway's certificate has stopped advancing, and it will push the next")]
+    Stalled,
 }
 
 /// Delivers a cookie. It is smaller than any request, so it cannot amplify spoofed traffic.

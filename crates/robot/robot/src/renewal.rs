@@ -434,12 +434,12 @@ impl RenewalClient {
     fn handle_refusal(&mut self, now: MonotonicTime, reason: RefusalReason) {
         match reason {
             // Only a gateway with a fresh certificate denies a grant, so there is a quorum.
-            RefusalReason::Unchanged | RefusalReason::NotReady
+            RefusalReason::Unchanged | RefusalReason::NotReady | RefusalReason::Stalled
                 if self
                     .transfers
                     .iter()
                     .any(|transfer| transfer.has_refusal(RefusalReason::NoGrant)) => {}
-            RefusalReason::Unchanged | RefusalReason::NotReady => {
+            RefusalReason::Unchanged | RefusalReason::NotReady | RefusalReason::Stalled => {
                 self.failure_reason = ConservativeReason::NoQuorum
             }
             RefusalReason::NoGrant => self.failure_reason = ConservativeReason::NoGrant,

@@ -144,10 +144,10 @@ impl Transfer {
 
     /// Makes a request due at `now`, even during a silence or a poll delay.
     pub(crate) fn force_request(&mut self, now: MonotonicTime, channel: &Channel) {
-        // The syncs take turns at the gateways that deny the robot, because nothing else asks those again.
+        // The syncs take turns at the gateways that are not polled, because nothing else asks those again.
         let (start, count) = (self.next_denied_gateway, self.sources.len());
         let mut indexes = (start..start + count).map(|index| index % count);
-        let denied = indexes.find(|&index| self.sources[index].is_denied());
+        let denied = indexes.find(|&index| self.sources[index].gets_only_syncs());
         self.next_denied_gateway = denied.map_or(start, |index| index + 1);
         self.forced_gateway = Some(denied.unwrap_or_else(|| channel.select_first_gateway(now)));
         self.retry_at = now;
@@ -156,6 +156,7 @@ impl Transfer {
     /// Schedules the download from `gateway`, which announces the end of a stall.
     pub(crate) fn end_stall(&mut self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
         if self.sources[gateway].is_in_stall() && self.recovery_at.is_none() {
+            self.sources[gateway].not_before = now;
             let time = self.compute_download_time(now, channel, gateway);
             self.schedule_download(gateway, time);
         }
@@ -232,6 +233,9 @@ impl Transfer {
             channel.traffic.record_round_trip(gateway, round_trip);
         }
         self.unanswered_count = 0;
+        if matches!(progress, Progress::Partial | Progress::Available) && source.gets_only_syncs() {
+            source.not_before = now;
+        }
         match progress {
             Progress::Complete(object) => return Some(Outcome::Complete(object)),
             Progress::Partial => self.schedule_download(gateway, now + REORDER_TIMEOUT),
@@ -247,12 +251,15 @@ impl Transfer {
             Progress::Refused(reason) => {
                 source.delay_request(now, channel, STALL_POLL_DELAY_MAX);
                 // A stall ends at all gateways at once, so the polls take turns at them.
-                if source.is_in_stall() {
+                let is_polled = |source: &Source| source.is_in_stall() && !source.gets_only_syncs();
+                if is_polled(source) {
                     let not_before = source.not_before;
-                    for other in self.sources.iter_mut().filter(|other| other.is_in_stall()) {
+                    for other in self.sources.iter_mut().filter(|other| is_polled(other)) {
                         other.not_before = not_before;
                     }
                 }
+                // A false push must not make the robot ignore the true one.
+                self.recovery_at.take_if(|time| *time <= now);
                 self.leave_gateway(now, gateway);
                 return Some(Outcome::Refused(reason));
             }

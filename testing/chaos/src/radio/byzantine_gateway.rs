@@ -32,7 +32,7 @@ const RECORDED_REPLY_COUNT_MAX: usize = 4;
 /// False notices name the robot itself, and the senders of this many recent items.
 const RECENT_PEER_COUNT_MAX: usize = 12;
 
-const FALSE_REASONS: [RefusalReason; 7] = [
+const FALSE_REASONS: [RefusalReason; 8] = [
     RefusalReason::Unchanged,
     RefusalReason::NoGrant,
     RefusalReason::NotReady,
@@ -40,6 +40,7 @@ const FALSE_REASONS: [RefusalReason; 7] = [
     RefusalReason::NewerEpoch,
     RefusalReason::Pending,
     RefusalReason::OtherCluster,
+    RefusalReason::Stalled,
 ];
 
 pub(super) struct ByzantineGateway {

@@ -84,21 +84,25 @@ impl Source {
             .filter(|_| self.unanswered_count <= SESSION_SILENCE_COUNT)
     }
 
-    /// Returns whether only an operator's action or the robot's next epoch can end the gateway's refusals.
-    pub(super) fn is_denied(&self) -> bool {
+    /// Returns whether polls are useless: only an operator's action or the robot's next epoch can end the
+    /// gateway's refusals, or it will push.
+    pub(super) fn gets_only_syncs(&self) -> bool {
+        use RefusalReason::{NewerEpoch, NoGrant, Stalled, UnknownSite};
         matches!(
             self.latest_refusal,
-            Some(RefusalReason::NoGrant | RefusalReason::UnknownSite | RefusalReason::NewerEpoch)
+            Some(NoGrant | UnknownSite | NewerEpoch | Stalled)
         )
     }
 
     /// Returns whether the gateway has had no newer certificate for some time.
     pub(super) fn is_in_stall(&self) -> bool {
-        self.failure_count >= STALL_REFUSAL_COUNT
-            && matches!(
-                self.latest_refusal,
-                Some(RefusalReason::Unchanged | RefusalReason::NotReady)
-            )
+        match self.latest_refusal {
+            Some(RefusalReason::Stalled) => true,
+            Some(RefusalReason::Unchanged | RefusalReason::NotReady) => {
+                self.failure_count >= STALL_REFUSAL_COUNT
+            }
+            _ => false,
+        }
     }
 
     /// Selects the fragments that are missing.
@@ -169,8 +173,8 @@ impl Source {
     ) {
         let delay = Backoff::new(POLL_DELAY_INITIAL, delay_max).compute_delay(self.failure_count);
         self.failure_count = self.failure_count.saturating_add(1);
-        // In an incident hundreds of revoked robots are denied, so they send only scheduled syncs.
-        self.not_before = if self.is_denied() {
+        // Hundreds of robots are refused in an incident, and all in a stall.
+        self.not_before = if self.gets_only_syncs() {
             MonotonicTime::MAX
         } else {
             now + delay / 2 + channel.sample_delay(delay / 2)

@@ -45,9 +45,6 @@ const CLOCK_DRIFT_DIVISOR: i64 = 2000;
 /// A sample that differs by more replaces that estimate.
 const CLOCK_STEP_MIN_US: u64 = 1_000_000;
 
-/// After a shorter stall, robots renew in time by their own polls.
-const STALL_DURATION_MIN: Duration = Duration::from_millis(500);
-
 /// A change to the catalog.
 #[derive(Debug)]
 pub(crate) enum Publication {
@@ -107,7 +104,7 @@ pub(crate) struct Catalog {
     pub(crate) time_batch_count: u64,
     /// When this process first had a certificate.
     pub(crate) first_certificate_time: Option<MonotonicTime>,
-    /// When the expiry last advanced after a pause of [`STALL_DURATION_MIN`].
+    /// When the expiry last advanced after a stall, which may span an epoch change.
     pub(crate) stall_end_time: Option<MonotonicTime>,
     current_offer: Option<Offer>,
     /// Oldest first, each with the time at which it was superseded.
@@ -162,9 +159,12 @@ impl Catalog {
                 quorum_size,
             } => {
                 self.first_certificate_time.get_or_insert(now);
-                let previous = self.get_last_refresh();
+                let closed = self.closed_offers.back().map(|(_, offer)| offer);
+                let previous = self.current_offer.as_ref().or(closed);
+                let was_stalled =
+                    previous.is_some_and(|offer| offer.get_stall_duration(now).is_some());
                 self.update_offers(now, candidates, quorum_size);
-                if previous.is_some_and(|refresh| refresh.monotonic + STALL_DURATION_MIN <= now)
+                if was_stalled
                     && self
                         .get_last_refresh()
                         .is_some_and(|refresh| refresh.monotonic == now)

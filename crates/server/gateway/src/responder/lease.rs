@@ -7,6 +7,7 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::radio::{
     HEADER_COUNT_MAX, LeaseQuery, RefusalReason, Selection, Summary, encode_lease_update,
 };
+use qlease_core::session::{LeaseRequest, SyncKind};
 use qlease_core::{ChainExtension, Grant, GrantIndex, MonotonicTime, SiteVersion};
 
 use super::grants::append_changed_grants;
@@ -18,22 +19,38 @@ use crate::catalog::{Catalog, Offer, RELATIVE_OBJECT_FLAG, SignerSet, Site};
 /// A robot whose certificate expires sooner than this has no time for a failover.
 const FAILOVER_MARGIN_MIN: Duration = Duration::from_millis(700);
 
-/// Returns whether the robot should ask its other gateways before it gets a stalled offer. This
-/// gateway cannot tell a lost uplink from a stall of the replicas, in which that offer is the best.
+/// Returns whether the robot should ask another gateway before it gets a stalled offer. This gateway
+/// cannot tell a lost uplink from a stall of the replicas, in which that offer is the best. So the poll
+/// that follows the refusal gets it from any gateway.
 pub(super) fn should_fail_over(
     now: MonotonicTime,
     catalog: &Catalog,
-    query: &LeaseQuery,
-    selection: Selection,
+    kind: SyncKind,
+    lease: &LeaseRequest,
 ) -> bool {
     let Ok(offer) = catalog.get_current_offer(now) else {
         return false;
     };
     offer.get_stall_duration(now).is_some_and(|stall_duration| {
         let wall_time = offer.expiry - catalog.timing.get_lease_duration() + stall_duration;
-        !matches!(selection, Selection::Missing { .. })
-            && (wall_time + FAILOVER_MARGIN_MIN..offer.expiry).contains(&query.expiry)
+        kind != SyncKind::Poll
+            && lease.selection == Selection::All
+            && (wall_time + FAILOVER_MARGIN_MIN..offer.expiry).contains(&lease.expiry)
     })
+}
+
+/// Replaces a refusal that only the end of a stall can change by the promise of a push.
+pub(super) fn report_stall(
+    now: MonotonicTime,
+    catalog: &Catalog,
+    reason: RefusalReason,
+) -> RefusalReason {
+    let is_stalled =
+        (catalog.get_newest_offer()).is_some_and(|offer| offer.get_stall_duration(now).is_some());
+    match reason {
+        RefusalReason::Unchanged | RefusalReason::NotReady if is_stalled => RefusalReason::Stalled,
+        _ => reason,
+    }
 }
 
 /// Sends the selected fragments of the update, and returns its summary.

@@ -325,12 +325,6 @@ impl Responder {
                 self.time.serve_time(now, catalog, *nonce, reply, outbox)?;
                 Ok(None)
             }
-            Query::Lease(query)
-                if lease::should_fail_over(now, catalog, query, request.selection)
-                    && self.sources.request_failover(now, reply.source) =>
-            {
-                Err(RefusalReason::NotReady)
-            }
             Query::Lease(query) => {
                 let summary = lease::serve_lease(
                     now,

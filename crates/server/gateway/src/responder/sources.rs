@@ -1,4 +1,4 @@
-//! The state kept for each source of requests: its rate limit and failover.
+//! The state kept for each source of requests: its rate limit.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -29,13 +29,6 @@ const SOURCE_COUNT_MAX: usize = 1 << 20;
 /// The entries examined for eviction at each insertion. Two keep most entries active.
 const SWEEP_COUNT: usize = 2;
 
-/// How long a stalled gateway refuses a source. A robot polls three times at most in this period,
-/// and would treat a fourth refusal as an outage.
-const FAILOVER_DURATION: Duration = Duration::from_millis(80);
-
-/// A request this long after the first refusal belongs to another renewal.
-const FAILOVER_INTERVAL_MIN: Duration = Duration::from_millis(300);
-
 /// A session with the index of one of its routes, or else a validated address.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum SourceKey {
@@ -49,14 +42,12 @@ pub(super) struct Source {
     catch_up_budget: TokenBucket,
     /// Whether the next reply is charged to `catch_up_budget`.
     is_catching_up: bool,
-    failover_started_at: MonotonicTime,
 }
 
 impl Source {
     /// Whether the entry is equivalent to a new one.
     fn is_idle(&self, now: MonotonicTime) -> bool {
-        (self.failover_started_at + FAILOVER_INTERVAL_MIN)
-            .max(self.budget.get_ready_time(Duration::ZERO))
+        (self.budget.get_ready_time(Duration::ZERO))
             .max(self.catch_up_budget.get_ready_time(Duration::ZERO))
             <= now
     }
@@ -111,16 +102,6 @@ impl SourceTable {
     pub(super) fn record_closed_epoch(&mut self, now: MonotonicTime, key: SourceKey) {
         let index = self.find_or_insert_source(now, self.select_budget(key));
         self.sources[index].is_catching_up = true;
-    }
-
-    /// Starts a failover of `key` unless one is recent, and returns whether it is still in progress.
-    pub(super) fn request_failover(&mut self, now: MonotonicTime, key: SourceKey) -> bool {
-        let index = self.find_or_insert_source(now, key);
-        let started_at = &mut self.sources[index].failover_started_at;
-        if now >= *started_at + FAILOVER_INTERVAL_MIN {
-            *started_at = now;
-        }
-        now < *started_at + FAILOVER_DURATION
     }
 
     /// Returns the key of the entry that has the budget of `key`.

@@ -1,11 +1,12 @@
 //! Answers syncs, and exchanges their proofs with the site's other gateways.
 
 use qlease_core::MonotonicTime;
-use qlease_core::radio::{Refusal, Selection};
+use qlease_core::radio::{Refusal, RefusalReason, Selection};
 use qlease_core::session::{
     CONTACT_GRANT_COUNT_MAX, DeliveryItem, Forwarding, ProofKind, Sync, find_forwarded_bytes,
 };
 
+use super::lease::{report_stall, should_fail_over};
 use super::overload::Priority;
 use super::reply::Reply;
 use super::{Outcome, Responder};
@@ -40,15 +41,15 @@ impl Responder {
                 sender.route.route_count,
                 outbox,
                 |responder, outbox| {
+                    let result = if should_fail_over(now, catalog, sync.kind, lease) {
+                        Err(RefusalReason::NotReady)
+                    } else {
+                        responder
+                            .serve_request(now, catalog, &request, contact_grants, reply, outbox)
+                            .map_err(|reason| report_stall(now, catalog, reason))
+                    };
                     let outcome;
-                    (lease_answer, outcome) = match responder.serve_request(
-                        now,
-                        catalog,
-                        &request,
-                        contact_grants,
-                        reply,
-                        outbox,
-                    ) {
+                    (lease_answer, outcome) = match result {
                         Ok(summary) => (summary.map(DeliveryItem::Summary), Outcome::Lease),
                         Err(reason) => {
                             let refusal = Refusal {

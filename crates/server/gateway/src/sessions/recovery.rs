@@ -1,7 +1,7 @@
 //! The pushes at the end of a stall, an overload or a silence.
 //!
-//! Chains outlast a stall, so one datagram renews the certificate that a robot holds, before its next
-//! poll and without a download. It goes only to robots that this gateway has just refused. If the
+//! Chains outlast a stall, so one datagram renews the certificate that a robot holds, without a
+//! download, and robots need not poll. It goes only to robots that this gateway has just refused. If the
 //! chains have ended, that datagram starts the download.
 
 use std::ops::Range;
@@ -18,10 +18,11 @@ use crate::catalog::Catalog;
 
 /// The time from the first new expiry to the push, in which the other replicas' chain values arrive.
 const PUSH_DELAY: Duration = Duration::from_millis(50);
-/// After this time, every robot has polled.
+/// After this time, every robot has synced.
 const PUSH_DURATION: Duration = Duration::from_secs(1);
-/// A robot that was refused earlier has found a lease elsewhere.
-const REFUSAL_LIFETIME: Duration = Duration::from_secs(2);
+/// A robot that was refused earlier has found a lease elsewhere. In a stall its syncs take turns at its
+/// gateways, so two or three of them push.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
 
 /// The end of the latest stall that a thread has seen, and the slots that no thread has taken for it.
 #[derive(Debug, Default)]

@@ -4,7 +4,7 @@ use qlease_core::radio::{
     FRAGMENT_PAYLOAD_SIZE, GatewayMessage, OwnGrant, RefusalReason, Request, Selection,
     decode_lease_object,
 };
-use qlease_core::session::{DeliveryItem, LeaseRequest, SessionRequest, Sync};
+use qlease_core::session::{DeliveryItem, LeaseRequest, SessionRequest, Sync, SyncKind};
 use qlease_core::{Grant, GrantIndex, SiteId, SiteVersion, ZoneId};
 use qlease_fixtures::create_grant;
 use qlease_gateway::NotReady;
@@ -192,31 +192,49 @@ fn object_is_not_retransmitted_with_a_changed_grant() {
 }
 
 #[test]
-fn stalled_gateway_refuses_for_one_failover_and_then_serves() {
+fn stalled_gateway_refuses_a_scheduled_renewal_serves_the_poll_and_then_promises_a_push() {
     // Each case has the age of the robot's lease, and the duration of the stall.
-    for (lease_age_ms, stall_ms, is_refused) in [
-        (2000, 150, false),
-        (2000, 200, true),
-        (2000, 1500, true),
-        (2400, 1500, false),
+    for (lease_age_ms, stall_ms, expected_first, expected_last) in [
+        (2000, 150, None, RefusalReason::Unchanged),
+        (
+            2000,
+            200,
+            Some(RefusalReason::NotReady),
+            RefusalReason::Stalled,
+        ),
+        (
+            2000,
+            1500,
+            Some(RefusalReason::NotReady),
+            RefusalReason::Stalled,
+        ),
+        (2400, 1500, None, RefusalReason::Stalled),
     ] {
-        let (mut harness, mut robot) = (Harness::with_grants(), TestRobot::new(3));
-        harness.renew_lease(&mut robot).unwrap();
-        harness.advance_time(lease_age_ms - stall_ms);
-        harness.send_extensions(0..7);
-        let expected_expiry = harness.compute_expiry();
-        harness.advance_time(stall_ms);
-        if is_refused {
-            for _ in 0..2 {
-                assert_eq!(
-                    harness.renew_lease(&mut robot),
-                    Err(RefusalReason::NotReady)
-                );
-                harness.advance_time(40);
-            }
-        }
-        harness.renew_lease(&mut robot).unwrap();
-        assert_eq!(robot.query.expiry, expected_expiry);
+        let (mut fleet, mut robot) = (ScriptedFleet::new(1), TestRobot::new(0));
+        fleet.harness.renew_lease(&mut robot).unwrap();
+        fleet.harness.advance_time(lease_age_ms - stall_ms);
+        fleet.harness.send_extensions(0..7);
+        let expected_expiry = fleet.harness.compute_expiry();
+        fleet.harness.advance_time(stall_ms);
+        fleet.template.site_version = robot.query.site_version.unwrap();
+        let mut request_expiry = |kind, robot: &TestRobot| {
+            fleet.template.lease = Some(create_lease_request(robot));
+            fleet.send_kind(0, kind);
+            let mut items = fleet.deliveries.pop().unwrap().1.items.into_iter();
+            let answer = items.find_map(|item| match item {
+                DeliveryItem::Summary(summary) => Some(Ok(summary.expiry)),
+                DeliveryItem::Refusal(refusal) => Some(Err(refusal.reason)),
+                _ => None,
+            });
+            answer.unwrap()
+        };
+        assert_eq!(
+            request_expiry(SyncKind::Scheduled, &robot).err(),
+            expected_first
+        );
+        assert_eq!(request_expiry(SyncKind::Poll, &robot), Ok(expected_expiry));
+        robot.query.expiry = expected_expiry;
+        assert_eq!(request_expiry(SyncKind::Poll, &robot), Err(expected_last));
     }
 }
 
