@@ -14,9 +14,6 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) remain as known issues, and no scenario test runs it. |
 | Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
 | Seeds of the slow radio | 1 to 30; for the whole fleet also 4803 and 5001 | 1 to 3; for the whole fleet only 4803 and 5001 | The same. The whole fleet now also has a limit on degraded time. |
-| A simulated robot's grant table | None | Complete at the first boot, and current after a power loss | An agent writes its table at most every 600 s, and downloads the rest after a crash. Only scenarios with cold pair keys boot without a table. |
-| A simulated robot's preview of a rotation | None | Given to every robot at no airtime | An agent downloads it 10 s to 20 minutes after its start or a rotation. The simulator gives only the first rotation's preview, and none with cold pair keys. |
-| A simulated robot's access point | Unknown | Known at once | An agent polls nl80211 every 2 s, and knows none without Wi-Fi, as in `private-5g`. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
 | A withheld epoch change | An expected failure at 300 ms | Passes if the gateway has the closings | One that missed them still [waits 1 s for each lying source](bugs/withheld-epoch-change-delays-leases.md). A test allows 2 s, and the known issue was removed. |
@@ -44,6 +41,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 ## Restored
 
+- A stopped simulated robot keeps only the grant table and the preview of the agent's last periodic write, and downloads later previews with the
+  agent's code. It notices another access point at the agent's next poll, and none in `private-5g`. Its first boot follows a clean shutdown.
 - `cold-boot` has its known issue and its expected failure at 0.5% again, on up to 40 seeds instead of one. A second test passes at 5%.
 - A flooding robot gets at most 420 items through, and a gateway's route expires after 15 s.
 - An upgrade slows a site for at most 5 s, and the next phase checks degraded time.

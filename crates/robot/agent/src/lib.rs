@@ -35,6 +35,8 @@ mod verifier;
 
 pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
+#[doc(hidden)]
+pub use daemon::{ACCESS_POINT_POLL_INTERVAL, PreviewCache, STATE_WRITE_INTERVAL, TableWriteTimer};
 pub use daemon::{AgentError, ContactTracker, run_agent, run_agent_from_file};
 pub use detections::{locate_zones, match_detections};
 pub use discovery::download_document;

@@ -49,6 +49,8 @@ pub struct RadioConfig {
     pub multicast_loss_percent: f64,
     /// Time between the beacons for which an access point holds multicast frames.
     pub multicast_interval_ms: f64,
+    /// Whether a robot can read the name of its access point, as on Wi-Fi but not in a cellular network.
+    pub has_bssid: bool,
 }
 
 impl RadioConfig {
@@ -82,6 +84,7 @@ impl RadioConfig {
         multicast_mbit_s: 6.0,
         multicast_loss_percent: 10.0,
         multicast_interval_ms: 102.4,
+        has_bssid: true,
     };
 
     pub(crate) fn validate_ranges(&self) -> Result<(), ConfigError> {

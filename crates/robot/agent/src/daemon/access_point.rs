@@ -25,7 +25,7 @@ use qlease_core::session::AccessPointId;
 use super::agent::SharedAgent;
 
 /// For this long after roaming, the robot's samples count for its previous access point.
-const POLL_INTERVAL: Duration = Duration::from_secs(2);
+pub const ACCESS_POINT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 type NetlinkResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 /// The types and payloads of one message's attributes.
@@ -46,7 +46,7 @@ pub(super) async fn follow_access_point(agent: &SharedAgent) {
                 Err(error) => tracing::debug!(%error, "cannot read the BSSID"),
             }
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(ACCESS_POINT_POLL_INTERVAL).await;
     }
 }
 

@@ -377,15 +377,9 @@ impl Agent {
             {
                 self.site_map.handle_reply(now.monotonic, message)
             }
-            Ok(message)
-                if self
-                    .epoch_preview
-                    .downloader
-                    .has_request(message.get_request_id()) =>
-            {
-                self.epoch_preview
-                    .handle_reply(now.monotonic, &mut self.robot, message)
-            }
+            Ok(message) if self.epoch_preview.has_request(message.get_request_id()) => self
+                .epoch_preview
+                .handle_reply(now.monotonic, &mut self.robot, message),
             _ => return self.robot.handle_datagram(now, source, datagram),
         }
         Ok(())
@@ -393,7 +387,9 @@ impl Agent {
 
     pub(super) fn load_epoch_preview(&mut self, directory: &crate::StateDirectory) {
         match directory.read_epoch_preview() {
-            Ok(Some(preview)) => self.epoch_preview.insert_preview(&mut self.robot, preview),
+            Ok(Some(preview)) => self
+                .epoch_preview
+                .insert_preview(&mut self.robot, preview.into()),
             Ok(None) => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot read the epoch preview, so it will be downloaded")
@@ -415,18 +411,10 @@ impl Agent {
             .zone_names
             .poll_request(now, &RobotState::new(&self.robot, now));
         let map_request = self.site_map.poll_request(now, &self.robot);
-        let preview_request = self.epoch_preview.poll_request(now, &self.robot);
-        for request in [zone_request, map_request, preview_request]
-            .into_iter()
-            .flatten()
-        {
-            self.robot.request_document(
-                request.gateway,
-                request.request_id,
-                request.query,
-                request.selection,
-            );
+        for request in zone_request.into_iter().chain(map_request) {
+            request.send(&mut self.robot);
         }
+        self.epoch_preview.send_due_request(now, &mut self.robot);
         let previous_speed_mm_s = self.policy_speed_mm_s;
         self.apply_policy();
         self.reporter
@@ -437,7 +425,7 @@ impl Agent {
             state.motion.valid_until_us,
             self.zone_names.poll_timeout(),
             self.site_map.downloader.poll_timeout(),
-            self.epoch_preview.downloader.poll_timeout(),
+            self.epoch_preview.poll_timeout(),
         ]);
         let timeout = deadlines
             .filter(|&deadline| deadline > now)

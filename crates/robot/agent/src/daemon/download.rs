@@ -43,6 +43,12 @@ pub(super) struct DocumentRequest {
     pub(super) selection: Selection,
 }
 
+impl DocumentRequest {
+    pub(super) fn send(self, robot: &mut qlease_robot::Robot) {
+        robot.request_document(self.gateway, self.request_id, self.query, self.selection);
+    }
+}
+
 pub(super) struct Downloader {
     downloads: BTreeMap<SocketAddr, Download>,
     attempt: Option<Attempt>,

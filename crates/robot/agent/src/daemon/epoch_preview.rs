@@ -20,9 +20,10 @@ const CHECK_DELAY_MIN: Duration = Duration::from_secs(10);
 /// The attempts at the gateways in turn. A paced download on a busy radio needs several.
 const ATTEMPT_COUNT_MAX: usize = 8;
 
-pub(super) struct PreviewCache {
+/// The preview that a robot holds, and its download.
+pub struct PreviewCache {
     pub(super) held: Option<(PreviewTag, Arc<EpochPreview>)>,
-    pub(super) downloader: Downloader,
+    downloader: Downloader,
     /// From the start of the agent or of an epoch to the first check.
     first_check_delay: Duration,
     /// The robot's epoch, and the time of the next check in it.
@@ -32,7 +33,8 @@ pub(super) struct PreviewCache {
 }
 
 impl PreviewCache {
-    pub(super) fn new(robot_id: &RobotId, random_value: u32) -> Self {
+    /// Creates an empty cache. `random_value` starts the request IDs.
+    pub fn new(robot_id: &RobotId, random_value: u32) -> Self {
         let phase =
             u16::from_le_bytes(Digest::compute("qlease/preview-phase", robot_id).get_prefix());
         Self {
@@ -45,19 +47,37 @@ impl PreviewCache {
         }
     }
 
-    pub(super) fn insert_preview(&mut self, robot: &mut Robot, preview: EpochPreview) {
-        let preview = Arc::new(preview);
+    /// Returns the newest preview.
+    pub fn get_preview(&self) -> Option<&Arc<EpochPreview>> {
+        self.held.as_ref().map(|(_, preview)| preview)
+    }
+
+    /// Returns when [`Self::send_due_request`] is next due in a download. A past time means that none runs.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        self.downloader.poll_timeout()
+    }
+
+    /// Returns whether `request_id` is that of the last request, whose replies [`Self::handle_reply`] needs.
+    pub fn has_request(&self, request_id: u32) -> bool {
+        self.downloader.has_request(request_id)
+    }
+
+    /// Lets `robot` send the request that is due.
+    pub fn send_due_request(&mut self, now: MonotonicTime, robot: &mut Robot) {
+        if let Some(request) = self.poll_request(now, robot) {
+            request.send(robot);
+        }
+    }
+
+    /// Keeps `preview`, and passes it to `robot`.
+    pub fn insert_preview(&mut self, robot: &mut Robot, preview: Arc<EpochPreview>) {
         robot.set_epoch_preview(preview.clone());
         self.held = Some((preview.compute_tag(), preview));
     }
 
     /// Returns the request that is due. Without a lease there is none, so that the download never
     /// competes with a recovering renewal. A check ends after a bounded number of attempts.
-    pub(super) fn poll_request(
-        &mut self,
-        now: MonotonicTime,
-        robot: &Robot,
-    ) -> Option<DocumentRequest> {
+    fn poll_request(&mut self, now: MonotonicTime, robot: &Robot) -> Option<DocumentRequest> {
         let epoch = robot.get_trust_bundle().epoch;
         if self
             .next_check
@@ -79,19 +99,15 @@ impl PreviewCache {
         Some(request)
     }
 
-    pub(super) fn handle_reply(
-        &mut self,
-        now: MonotonicTime,
-        robot: &mut Robot,
-        message: GatewayMessage,
-    ) {
+    /// Handles a reply to the last request.
+    pub fn handle_reply(&mut self, now: MonotonicTime, robot: &mut Robot, message: GatewayMessage) {
         let Some(bytes) = self.downloader.handle_reply(now, message) else {
             return;
         };
         let epoch = robot.get_trust_bundle().epoch;
         match codec::decode::<EpochPreview>(&bytes, OBJECT_SIZE_MAX) {
             Ok(preview) if preview.next_bundle.epoch == epoch.next() => {
-                self.insert_preview(robot, preview);
+                self.insert_preview(robot, preview.into());
                 self.schedule_check(epoch, now + CHECK_INTERVAL);
             }
             _ => self.downloader.end_attempt(now),

@@ -29,11 +29,14 @@ use qlease_robot::{Robot, RobotConfig};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 
+pub use self::access_point::ACCESS_POINT_POLL_INTERVAL;
 use self::agent::SharedAgent;
 pub use self::contacts::ContactTracker;
+pub use self::epoch_preview::PreviewCache;
 use self::server::Server;
 use self::setup::{FileWatcher, SetupTask};
 use self::storage::StateWriter;
+pub use self::storage::{STATE_WRITE_INTERVAL, TableWriteTimer};
 use crate::discovery::DiscoveryClient;
 use crate::gateways::{REMAINING_LOOKUP_TIMEOUT, open_socket};
 use crate::request_socket::{OutgoingDatagram, SocketRelay};

@@ -5,21 +5,22 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use qlease_clock::read_monotonic_time;
 use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
 use qlease_core::epoch_preview::{EpochPreview, PreviewTag};
 use qlease_core::site_map::SiteMap;
-use qlease_core::{Digest, GrantTable, TrustBundle};
+use qlease_core::{Digest, GrantTable, MonotonicTime, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
 use super::agent::SharedAgent;
 use crate::StateDirectory;
 
-/// How often changed pair keys are written. A crash costs one key exchange for each newer key, and
-/// a shorter interval wears flash storage.
-const PAIR_KEY_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+/// How often changes are written. A crash costs one key exchange for each newer pair key, and a shorter
+/// interval wears flash storage.
+pub const STATE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
 /// A larger file is written less often, which bounds the average write rate at about 2.5 kB/s.
 const PAIR_KEYS_PER_INTERVAL: usize = 1024;
@@ -37,8 +38,23 @@ pub(super) struct StateWriter {
     /// Whether the bundle may be only in `trust_bundle_file`, which an older one can replace (R11).
     /// On a full disk, each later write also needs the space of the file that it replaces.
     needs_bundle_copy: bool,
-    /// `None` makes a changed grant table due at once.
-    table_written_at: Option<Instant>,
+    table_timer: TableWriteTimer,
+}
+
+/// Spaces the writes of a changed grant table. The default is due at once.
+#[derive(Default)]
+pub struct TableWriteTimer(MonotonicTime);
+
+impl TableWriteTimer {
+    /// Returns whether a changed table is written at `now`.
+    pub fn is_due(&self, now: MonotonicTime) -> bool {
+        now >= self.0
+    }
+
+    /// Starts the interval after a write.
+    pub fn record_write(&mut self, now: MonotonicTime) {
+        self.0 = now + GRANT_TABLE_WRITE_INTERVAL;
+    }
 }
 
 struct Snapshot {
@@ -63,7 +79,7 @@ impl StateWriter {
         Self {
             directory,
             needs_bundle_copy: true,
-            table_written_at: None,
+            table_timer: TableWriteTimer::default(),
             stored,
         }
     }
@@ -86,7 +102,7 @@ impl StateWriter {
             let interval = if has_failed {
                 RETRY_INTERVAL
             } else {
-                PAIR_KEY_WRITE_INTERVAL
+                STATE_WRITE_INTERVAL
                     * (1 + self.stored.pair_keys.len() / PAIR_KEYS_PER_INTERVAL) as u32
             };
             tokio::select! {
@@ -94,7 +110,9 @@ impl StateWriter {
                 () = agent.storage_due.notified() => {}
                 () = tokio::time::sleep(interval) => {}
             }
-            self.table_written_at = self.table_written_at.filter(|_| is_running);
+            if !is_running {
+                self.table_timer = TableWriteTimer::default();
+            }
             let current = create_snapshot(agent);
             let (bundle, has_grant) = (current.trust_bundle.clone(), current.has_grant);
             let mut result;
@@ -167,12 +185,11 @@ impl StateWriter {
         }
         if let Some(table) = current.grant_table
             && self.stored.grant_table.as_ref().map(GrantTable::get_root) != Some(table.get_root())
-            && self
-                .table_written_at
-                .is_none_or(|time| time.elapsed() >= GRANT_TABLE_WRITE_INTERVAL)
+            && self.table_timer.is_due(read_monotonic_time())
         {
             self.directory.write_grant_table(&table)?;
-            (self.stored.grant_table, self.table_written_at) = (Some(table), Some(Instant::now()));
+            self.stored.grant_table = Some(table);
+            self.table_timer.record_write(read_monotonic_time());
         }
         self.directory.reserve_bundle_space()?;
         // Other files are written rarely, and an operator must know beforehand that they cannot be.

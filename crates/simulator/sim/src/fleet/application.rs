@@ -2,10 +2,11 @@
 //! that checks neighbours with it, and the instruments on both.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::{Digest, GrantTable, MonotonicTime, SiteId, TrustBundle};
+use qlease_agent::PreviewCache;
+use qlease_core::radio::GatewayMessage;
+use qlease_core::{Digest, MonotonicTime, SiteId};
 use qlease_observer::RenewalContext;
 use qlease_robot::{
     ConservativeReason, Event, MotionMode, PeerHandle, Renewal, Robot, RobotConfig, Transmit,
@@ -18,7 +19,9 @@ use super::context::WorkerContext;
 use super::neighbours::Neighbours;
 use super::proxied::ProxiedVehicle;
 use super::robot::RobotProfile;
+use super::storage::Storage;
 use crate::metrics::{BootCurve, Counter, Latency, RenewalTracker};
+use crate::scenario::PairKeys;
 use crate::time::RunTime;
 
 /// Robots check their neighbours and their motion mode at 10 Hz.
@@ -31,7 +34,10 @@ pub(super) struct Application {
     /// Present if the core runs in a proxy.
     pub(super) vehicle: Option<Box<ProxiedVehicle>>,
     profile: RobotProfile,
-    booted_at: RunTime,
+    pub(super) storage: Storage,
+    /// `None` stands for a stored preview in a run that cannot use one.
+    previews: Option<Box<PreviewCache>>,
+    pub(super) booted_at: RunTime,
     next_check_at: RunTime,
     /// When the planner's verdicts must be read again even without an event.
     verdict_timeout: RunTime,
@@ -46,16 +52,15 @@ impl Application {
     pub(super) fn boot(
         context: &mut WorkerContext,
         profile: RobotProfile,
-        trust_bundle: Arc<TrustBundle>,
-        grant_table: GrantTable,
+        mut storage: Storage,
         now: RunTime,
     ) -> Self {
         let world = &context.fleet.world;
-        let renewal_interval = trust_bundle.timing.get_renewal_interval();
+        let renewal_interval = storage.trust_bundle.timing.get_renewal_interval();
         let config = RobotConfig {
             robot_id: world.get_robot_id(profile.index),
             site: SiteId::from_name(&world.get_scenario().sites[profile.site].name),
-            trust_bundle,
+            trust_bundle: storage.trust_bundle.clone(),
             gateways: context.fleet.select_gateways(profile.index),
             settings: world.get_scenario().robot.clone(),
         };
@@ -65,18 +70,26 @@ impl Application {
         );
         let boot = (world.get_scenario().seed, profile.index, reading.wall);
         let seed = Digest::compute("simulated robot boot", &boot).0;
+        let has_previews = context.fleet.options.epoch_preview.is_some()
+            || world.get_scenario().neighbours.pair_keys == PairKeys::Cold;
+        let request_id = u32::from_le_bytes(Digest(seed).get_prefix());
+        let mut previews =
+            has_previews.then(|| Box::new(PreviewCache::new(&config.robot_id, request_id)));
         let mut core = Robot::new(config, key, seed, reading)
             .expect("the settings, gateway count and trust bundle were validated");
         let vehicle = (world.get_scenario().motion.as_ref())
             .filter(|_| world.is_proxied(profile.index))
             .map(|motion| ProxiedVehicle::new(world, motion, &profile, now).into());
         if vehicle.is_none() {
-            core.enable_grant_table(grant_table);
+            core.enable_grant_table(storage.grant_table.clone());
         }
-        if let Some(preview) = &context.fleet.options.epoch_preview {
-            core.set_epoch_preview(preview.clone());
+        if let Some((previews, stored)) = previews.as_mut().zip(storage.epoch_preview.clone()) {
+            previews.insert_preview(&mut core, stored);
         }
+        storage.start_timers(reading.monotonic);
         Self {
+            storage,
+            previews,
             booted_at: now,
             verdict_timeout: RunTime::MAX,
             core_timeout: core.poll_timeout(),
@@ -136,6 +149,11 @@ impl Application {
         if self.core_timeout <= reading.monotonic {
             context.call_core(self.profile.site, || self.core.handle_timeout(reading));
         }
+        let (now, previews) = (reading.monotonic, self.previews.as_deref());
+        self.storage.write_due_changes(now, &self.core, previews);
+        if let Some(previews) = &mut self.previews {
+            previews.send_due_request(now, &mut self.core);
+        }
     }
 
     pub(super) fn handle_datagram(
@@ -146,6 +164,13 @@ impl Application {
         datagram: &[u8],
     ) {
         let reading = self.profile.read_clocks(context, now);
+        if let Some(previews) = &mut self.previews
+            && let Ok(message) = GatewayMessage::decode(datagram)
+            && previews.has_request(message.get_request_id())
+        {
+            previews.handle_reply(reading.monotonic, &mut self.core, message);
+            return previews.send_due_request(reading.monotonic, &mut self.core);
+        }
         if let Err(error) = context.call_core(self.profile.site, || {
             self.core.handle_datagram(reading, source, datagram)
         }) {
@@ -176,6 +201,7 @@ impl Application {
                     self.availability.is_eligible &= context.fleet.eligibility.is_admitted(index);
                     has_lease_changed = true;
                 }
+                Event::EpochChanged(bundle) => self.storage.trust_bundle = bundle,
                 Event::Peer(event) => changed_handles.push(event.handle),
                 _ => tracing::debug!(robot = self.profile.index, at_s = now.as_seconds(), ?event),
             }

@@ -85,6 +85,7 @@ impl RobotGroup {
             let is_proxied = world.is_proxied(index);
             group.links.push(Link {
                 slot,
+                robot: index,
                 site,
                 station: station.filter(|_| !is_proxied),
                 vehicle_station: station.filter(|_| is_proxied),

@@ -8,6 +8,7 @@ use std::net::SocketAddr;
 use qlease_netem::{StationId, Transmission, UDP_IP_HEADER_BYTES};
 
 use super::context::WorkerContext;
+use super::frame_log::{Content, FrameRecord};
 use super::partition::find_access_point_start;
 use crate::metrics::{Counter, Recorder};
 use crate::time::RunTime;
@@ -43,6 +44,7 @@ pub(super) enum Reach {
 
 pub(super) struct Link {
     pub(super) slot: usize,
+    pub(super) robot: RobotIndex,
     pub(super) site: usize,
     /// `None` on a network without radio emulation, and for a core that runs in a proxy.
     pub(super) station: Option<StationId>,
@@ -111,6 +113,8 @@ impl Link {
             }
             return Some(payload);
         };
+        let content =
+            (context.fleet.frame_log.as_ref()).map(|_| Content::from_datagram(payload.as_ref()));
         let frame = Frame {
             slot: self.slot,
             direction,
@@ -120,15 +124,26 @@ impl Link {
         let now_us = context.to_unix_us(now);
         let used_before_us = context.radio.get_used_airtime_us();
         let own_before_us = context.radio.get_own_airtime_us();
-        if let Transmission::Scheduled | Transmission::Lost =
-            context.radio.transmit(now_us, station, length, frame)
-        {
+        let transmission = context.radio.transmit(now_us, station, length, frame);
+        let own_airtime_us = context.radio.get_own_airtime_us() - own_before_us;
+        if let Some((log, content)) = context.fleet.frame_log.as_ref().zip(content) {
+            log.write_record(&FrameRecord {
+                time_s: now.as_seconds(),
+                robot: self.robot,
+                remote,
+                is_outbound: direction == Direction::Outbound,
+                size: length,
+                own_airtime_us,
+                is_lost: transmission != Transmission::Scheduled,
+                content,
+            });
+        }
+        if let Transmission::Scheduled | Transmission::Lost = transmission {
             count_frame(&mut context.recorder);
             let airtime_us = context.radio.get_used_airtime_us() - used_before_us;
             context
                 .recorder
                 .add_airtime(self.site, self.access_point, airtime_us);
-            let own_airtime_us = context.radio.get_own_airtime_us() - own_before_us;
             (context.recorder).add_count(self.site, Counter::OwnAirtimeUs, own_airtime_us);
         }
         None

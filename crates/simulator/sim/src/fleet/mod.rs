@@ -10,6 +10,7 @@ mod context;
 mod cpu;
 mod detector;
 mod directory;
+mod frame_log;
 mod group;
 mod hook;
 mod link;
@@ -21,6 +22,7 @@ mod proxied;
 mod robot;
 mod sensors;
 mod socket;
+mod storage;
 mod timers;
 mod virtual_fleet;
 mod worker;
@@ -37,6 +39,7 @@ use qlease_core::TrustBundle;
 
 use directory::Directory;
 pub(crate) use directory::{Placement, raise_open_file_limit};
+use frame_log::FrameLog;
 pub use hook::{HookActions, RobotHook};
 use partition::split_robots;
 pub(crate) use virtual_fleet::{Datagram, VirtualFleet};
@@ -112,6 +115,7 @@ struct FleetState {
     clock: RunClock,
     eligibility: Arc<Eligibility>,
     directory: Directory,
+    frame_log: Option<FrameLog>,
     measurements: Mutex<Measurements>,
     is_stopping: AtomicBool,
 }
@@ -123,8 +127,10 @@ impl FleetState {
         clock: RunClock,
         eligibility: Arc<Eligibility>,
         directory: Directory,
-    ) -> Arc<Self> {
-        Arc::new(Self {
+    ) -> io::Result<Arc<Self>> {
+        let frame_log_file = world.get_scenario().fleet.frame_log_file.as_deref();
+        Ok(Arc::new(Self {
+            frame_log: frame_log_file.map(FrameLog::create).transpose()?,
             world,
             options,
             clock,
@@ -132,7 +138,7 @@ impl FleetState {
             directory,
             measurements: Mutex::default(),
             is_stopping: false.into(),
-        })
+        }))
     }
 
     /// Returns the gateways nearest to `robot`. Those on its host come first, and the others are
@@ -205,7 +211,7 @@ impl PreparedFleet {
         let robots = options.placement.local_robots.clone();
         let thread_count = choose_thread_count(options.thread_count, robots.len())?;
         let mut fleet = Fleet {
-            state: FleetState::new(world, options, clock, eligibility, directory),
+            state: FleetState::new(world, options, clock, eligibility, directory)?,
             workers: Vec::new(),
         };
         let mut sockets = sockets.into_iter();

@@ -2,16 +2,17 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
 
+use qlease_agent::ACCESS_POINT_POLL_INTERVAL;
+use qlease_core::ClockReading;
 use qlease_core::session::AccessPointId;
-use qlease_core::{ClockReading, GrantTable, TrustBundle};
 
 use super::application::Application;
 use super::context::WorkerContext;
 use super::hook::{HookActions, RobotHook};
 use super::link::{Link, Reach};
-use crate::scenario::{FaultKind, PairKeys};
+use super::storage::Storage;
+use crate::scenario::FaultKind;
 use crate::time::RunTime;
 use crate::world::{RobotClock, RobotIndex};
 
@@ -42,12 +43,12 @@ pub(super) struct SimulatedRobot {
     power: Power,
     /// When a boot or a fault next changes `power` or the link's reach.
     next_transition_at: RunTime,
+    /// When the application notices its access point, at the first timeout from then.
+    bssid_poll_at: RunTime,
     /// `None` while the robot is off.
     application: Option<Application>,
-    /// What the robot has stored for its next boot (R11).
-    trust_bundle: Arc<TrustBundle>,
-    /// `None` if the robot stores none.
-    grant_table: Option<GrantTable>,
+    /// That of the last boot, while the robot is off.
+    storage: Option<Box<Storage>>,
     hook: Option<Box<dyn RobotHook>>,
     hook_actions: HookActions,
 }
@@ -67,10 +68,9 @@ impl SimulatedRobot {
             },
             power: Power::Off,
             next_transition_at: world.get_boot_time(index),
+            bssid_poll_at: RunTime::MAX,
             application: None,
-            trust_bundle: context.fleet.options.trust_bundle.clone(),
-            grant_table: (world.get_scenario().neighbours.pair_keys == PairKeys::Cached)
-                .then(|| world.get_initial_table(world.find_site(index)).clone()),
+            storage: None,
             hook,
             hook_actions: HookActions::default(),
         }
@@ -112,6 +112,11 @@ impl SimulatedRobot {
         };
         if let Some(vehicle) = &mut application.vehicle {
             vehicle.handle_timeout(context, (&self.profile, link), &mut application.core, now);
+        }
+        if self.bssid_poll_at <= now {
+            self.bssid_poll_at = RunTime::MAX;
+            let access_point = AccessPointId::from_name(&link.access_point.to_le_bytes());
+            application.core.set_access_point(access_point);
         }
         application.handle_timeout(context, now);
         if let Some(hook) = self.hook.as_mut().filter(|hook| hook.poll_timeout() <= now) {
@@ -216,6 +221,7 @@ impl SimulatedRobot {
                 location = crowd.robots.start;
             }
         }
+        let (previous_access_point, was_on) = (link.access_point, self.power == Power::On);
         link.move_station(context, location);
         link.is_isolated = false;
         for fault in &context.fleet.world.get_scenario().faults {
@@ -226,10 +232,24 @@ impl SimulatedRobot {
         }
         link.reach = reach;
         self.set_power(context, now, power);
-        // An agent reads the BSSID of its association.
-        if let (Some(application), Some(_)) = (&mut self.application, link.station) {
-            let access_point = AccessPointId::from_name(&link.access_point.to_le_bytes());
-            application.core.set_access_point(access_point);
+        if link.access_point != previous_access_point || !was_on {
+            self.schedule_bssid_poll(context, link, now);
+        }
+    }
+
+    /// An agent reads the BSSID of its association at its start, and then periodically.
+    fn schedule_bssid_poll(&mut self, context: &WorkerContext, link: &Link, now: RunTime) {
+        let scenario = context.fleet.world.get_scenario();
+        let radio = scenario.network.get_radio(&scenario.sites[link.site].name);
+        if let Some(application) = &self.application
+            && radio.is_some_and(|radio| radio.has_bssid)
+        {
+            let uptime = now.duration_since(application.booted_at);
+            let poll_count = uptime
+                .as_micros()
+                .div_ceil(ACCESS_POINT_POLL_INTERVAL.as_micros());
+            self.bssid_poll_at =
+                application.booted_at + ACCESS_POINT_POLL_INTERVAL * poll_count as u32;
         }
     }
 
@@ -251,23 +271,22 @@ impl SimulatedRobot {
             }
             (Power::Suspended, Power::On, Some(application)) => application.resume(now),
             (_, Power::On, None) => {
+                let create_storage = || Storage::new(&context.fleet, self.profile.site);
+                let storage = self
+                    .storage
+                    .take()
+                    .map_or_else(create_storage, |stored| *stored);
                 self.application = Some(Application::boot(
                     context,
                     self.profile.clone(),
-                    self.trust_bundle.clone(),
-                    self.grant_table.clone().unwrap_or_default(),
+                    storage,
                     now,
                 ));
             }
             _ => {}
         }
         if let Some(application) = self.application.take_if(|_| power == Power::Off) {
-            self.trust_bundle = application.core.get_trust_bundle().clone();
-            if let Some(stored) = &mut self.grant_table
-                && let Some(table) = application.core.get_grant_table()
-            {
-                *stored = table.clone();
-            }
+            self.storage = Some(application.storage.into());
         }
     }
 }

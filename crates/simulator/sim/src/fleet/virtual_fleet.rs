@@ -51,7 +51,7 @@ impl VirtualFleet {
             sender.send(datagram).map_err(io::Error::other)
         });
         let clock = RunClock::new_virtual(RunTime::MIN);
-        let state = FleetState::new(world, options, clock, eligibility, directory);
+        let state = FleetState::new(world, options, clock, eligibility, directory)?;
         Ok(Self {
             group: RobotGroup::new(state, robots, sink, create_hook),
             slots,

@@ -259,6 +259,8 @@ pub struct FleetSettings {
     /// Fleet threads wake at most this often, because a wake-up costs more than handling a
     /// datagram. Half of it is added to the latency of each hop.
     pub iteration_ms: f64,
+    /// Gets a line of JSON for each unicast frame on the emulated radio.
+    pub frame_log_file: Option<std::path::PathBuf>,
 }
 
 impl Default for FleetSettings {
@@ -270,6 +272,7 @@ impl Default for FleetSettings {
             zone_dwell_s: 20.0,
             gateways_per_robot: GATEWAY_COUNT_MAX as u8,
             iteration_ms: 0.5,
+            frame_log_file: None,
         }
     }
 }
