@@ -38,6 +38,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Refused writes on full disks without decisions* | 0 | 7 to 84, and no replica may stop | [The attested time](bugs/backward-step-revives-leases.md) |
 | Covered seconds in `renewal/exposure.rs`* | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
 | The promise check's malformed ID* | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
+| Fragments of an ML-DSA certificate and of an epoch change, in the robot's tests | 11 and 26, of at most 1,200 bytes | 8 and 22, of at most 1,452 | [Large fragments](lease-update-size.md#large-fragments). New tests drop every datagram over 1,200 bytes. |
+| A damaged table of an unknown version | Replaced after three paths | Replaced at the start | [The start fetches its changes](boot-cost.md). The test now also checks the widened zone. |
 
 ## Restored
 

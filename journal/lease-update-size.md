@@ -47,6 +47,20 @@ repair could join fragments of two encodings.
 With blocks 90 ms apart instead of 250, an incident's update had 15 headers on average, and 3.54 frames. Listing removals as short numbers saves
 9 bytes a header: 4,094 bytes instead of 4,231, 3.40 frames, and 14 µs/s. The 32 bytes of each root are in the hash chain, and cannot be omitted.
 
+## Large fragments
+
+Datagrams of 1,452 bytes carry an update in two fragments and the sync's reply. Tunnels and cellular links have smaller MTUs and may drop them without notice, so each
+download is its own probe: a summary without any large fragment makes the robot ask for small ones, and wait twice as many downloads before the next attempt.
+Replies and requests stay at 1,200 bytes, so that evidence always arrives. A probe of its own, as in QUIC, would have cost frames and a timer.
+
+| `tenth-of-radio`, seeds 1 to 5, µs/s | Steady | Incident |
+|---|---|---|
+| 1,200 bytes | 658, 745, 805, 720, 791 | 882, 900, 899, 894, 917 |
+| 1,452 bytes | 627, 700, 755, 681, 749 | 875, 890, 888, 890, 905 |
+
+An incident's update has too many headers for two fragments. A summary that admission has deferred also arrives alone, so it has a flag: otherwise an overload
+would have made robots use small fragments just when frames matter most.
+
 ## Not built
 
 | Idea | Gain, by arithmetic | Why not |
@@ -54,4 +68,3 @@ With blocks 90 ms apart instead of 250, an incident's update had 15 headers on a
 | Omit each signature's 11 bytes of zero padding | 4 µs/s | Signing is randomized, so sizes would differ between runs, and a seed would no longer determine a simulation. |
 | Chain values of 16 bytes | 13 µs/s | A second chain format in leases, feeds and each verifier. The salt is 8 bytes and a chain has up to 4,096 steps, so category 1 would also need a wider salt. |
 | Tags of 4 bytes | 3 µs/s | A Byzantine replica could search for a collision, and make a whole site repeat its renewals. |
-| Datagrams of 1,400 bytes | 40 µs/s | Three frames would hold the update and the reply, but tunnels and 5G links have smaller MTUs, and qlease has no path MTU discovery. |

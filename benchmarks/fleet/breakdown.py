@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run a case of benchmarks/fleet/cases.toml, and print its airtime by the kind of frame and item."""
+"""Run a case of cases.toml, and print its airtime by the kind of frame and item."""
 
 import argparse
 import json

@@ -95,6 +95,7 @@ impl Target {
             contact_grants: neighbours
                 .map(|peer| self.servers[0].sessions[peer].grant_index)
                 .collect(),
+            fragment_size: Default::default(),
         };
         let mut sync = self.create_sync(robot, SyncKind::Scheduled);
         sync.lease = Some(lease);

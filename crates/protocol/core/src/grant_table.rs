@@ -119,6 +119,11 @@ impl GrantTable {
         get_hash(&self.root)
     }
 
+    /// Returns a bound above every index that has had a grant.
+    pub fn get_index_limit(&self) -> u32 {
+        self.id_hints.len() as u32
+    }
+
     /// Finds the grant at `index`.
     pub fn find_grant(&self, index: GrantIndex) -> Option<&Grant> {
         self.descend_to_grant(index, |_| ())

@@ -15,13 +15,14 @@ mod multicast;
 mod update;
 
 use alloc::vec::Vec;
+use core::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
 pub use self::document::{DocumentQuery, Download, DownloadProgress};
 pub use self::fragment::{
-    FRAGMENT_COUNT_MAX, FRAGMENT_PAYLOAD_SIZE, Fragment, FragmentMask, OBJECT_SIZE_MAX, ObjectId,
-    ObjectSizeError, Selection, encode_fragments,
+    FRAGMENT_COUNT_MAX, FRAGMENT_PAYLOAD_SIZE, Fragment, FragmentMask, FragmentSize,
+    OBJECT_SIZE_MAX, ObjectId, ObjectSizeError, Selection, encode_fragments,
 };
 pub use self::multicast::MulticastAttestation;
 pub use self::update::{
@@ -35,10 +36,15 @@ use crate::{
     WallTime,
 };
 
-/// The largest UDP payload in bytes, which fits the IPv6 minimum MTU.
+/// The largest UDP payload in bytes, except for large fragments. It fits the IPv6 minimum MTU.
 pub const DATAGRAM_SIZE_MAX: usize = 1200;
+/// The UDP payload of a [large fragment](FragmentSize::Large), which a robot's receive buffer must hold. It
+/// fits an MTU of 1,500 bytes with IPv6.
+pub const REPLY_SIZE_MAX: usize = 1452;
 /// The largest [`Summary::last_fragment`]. With the chain values of 16 replicas it fits a delivery.
 pub const INLINE_FRAGMENT_SIZE_MAX: usize = 760;
+/// The longest [`CookieReply::start_delay_ms`].
+pub const START_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// The IP traffic class of all datagrams: DSCP CS5, for signalling. RFC 8325 maps it to the video
 /// access category of Wi-Fi, so that a renewal does not queue behind a map download.
 pub const IP_TRAFFIC_CLASS: u32 = 40 << 2;
@@ -74,6 +80,8 @@ pub struct Request {
     pub query: Query,
     /// The fragments to send.
     pub selection: Selection,
+    /// Their size.
+    pub fragment_size: FragmentSize,
 }
 
 /// Evidence that a source address receives the gateway's datagrams. All zero before the first reply.
@@ -132,7 +140,7 @@ pub enum GatewayMessage {
 impl GatewayMessage {
     /// Decodes a datagram.
     pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode(datagram, DATAGRAM_SIZE_MAX)
+        codec::decode(datagram, REPLY_SIZE_MAX)
     }
 
     /// Returns the ID of the request that this answers.
@@ -155,13 +163,15 @@ pub struct Summary {
     pub object_id: ObjectId,
     /// The number of fragments in the whole object, or 0 if the robot lacks nothing.
     pub fragment_count: u8,
+    /// Whether the gateway has sent the selected fragments, and not deferred them.
+    pub is_selected: bool,
     /// The certificate's expiry with `links` applied, or zero if the object is not a lease update.
     pub expiry: WallTime,
     /// The newest released value of each chain in the certificate. A chain that the update adds has its
     /// anchor here, with index 0, until it has a value.
     #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub links: Vec<(ReplicaId, ChainExtension)>,
-    /// The payload of the last fragment of a lease update or of closing keys in a session, if it is selected and has at most
+    /// The payload of the last fragment of a lease update, a time certificate or closing keys, if it is selected and has at most
     /// [`INLINE_FRAGMENT_SIZE_MAX`] bytes. It then needs no frame of its own.
     #[borsh(serialize_with = "write_bytes", deserialize_with = "read_bytes")]
     pub last_fragment: Vec<u8>,
@@ -225,4 +235,7 @@ pub struct CookieReply {
     pub cookie: Cookie,
     /// Whether the request's cookie was still valid. If not, the robot repeats the request.
     pub is_request_served: bool,
+    /// How long a robot that has just started should wait, because many others start too. The robot waits
+    /// at most [`START_DELAY_MAX`].
+    pub start_delay_ms: u16,
 }

@@ -149,6 +149,7 @@ impl DiscoveryPorts {
                     epoch,
                     query: query.clone(),
                     selection,
+                    fragment_size: Default::default(),
                 }))
             };
             let decode_reply = |datagram: &[u8], is_pending: &dyn Fn(u32) -> bool| {

@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 use core::net::SocketAddr;
 use core::time::Duration;
 
-use qlease_core::radio::{Query, Request, RobotMessage, Selection};
+use qlease_core::radio::{FragmentSize, Query, Request, RobotMessage, Selection};
 use qlease_core::session::SessionRequest;
 use qlease_core::{Digest, Epoch, MonotonicTime, SiteId, codec};
 use rand::{RngExt, SeedableRng};
@@ -101,7 +101,7 @@ impl Channel {
         now: MonotonicTime,
         gateway: usize,
         query: Query,
-        selection: Selection,
+        (selection, fragment_size): (Selection, FragmentSize),
     ) -> Request {
         let request_id = self.random.random();
         let link = &mut self.links[gateway];
@@ -115,6 +115,7 @@ impl Channel {
             epoch: self.epoch,
             query,
             selection,
+            fragment_size,
         }
     }
 

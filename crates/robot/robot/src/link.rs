@@ -21,6 +21,7 @@ use crate::policy::{
     HANDSHAKE_BACKOFF, IDLE_SESSION_INTERVAL, REPLY_TIMEOUT_MAX, SESSION_CHECK_DURATION_MIN,
     SESSION_CHECK_INTERVAL_MIN, SESSION_SILENCE_COUNT,
 };
+use crate::transfer::PathProbe;
 
 /// How long a session under a new key must last to replace the pinned key.
 const PIN_DELAY: Duration = Duration::from_secs(600);
@@ -30,6 +31,7 @@ pub(crate) struct GatewayLink {
     pub(crate) address: SocketAddr,
     pub(crate) cookie: Cookie,
     pub(crate) session: LinkSession,
+    pub(crate) path: PathProbe,
     instance_id: u32,
     /// The ID of every hello. It identifies the gateway and excludes off-path senders.
     pub(crate) hello_request_id: u32,
@@ -83,6 +85,7 @@ impl GatewayLink {
             hello_request_id: u32::from_le_bytes(digest.get_prefix()),
             instance_id: u32::from_le_bytes(request_id_seed.get_prefix()),
             session: LinkSession::default(),
+            path: PathProbe::default(),
             address,
             cookie: Cookie::default(),
             last_request_id: None,

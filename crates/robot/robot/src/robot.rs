@@ -4,6 +4,7 @@ mod contact_log;
 mod documents;
 mod peers;
 mod sessions;
+mod start;
 mod sync;
 
 use alloc::sync::Arc;
@@ -47,6 +48,8 @@ pub struct Robot {
     pub(crate) renewal: RenewalClient,
     reporter: StatusReporter,
     sync: SyncState,
+    /// When the robot started, until it has a cookie.
+    pending_start_time: Option<MonotonicTime>,
     robot_id: RobotId,
     key: RobotKey,
     settings: RobotSettings,
@@ -85,7 +88,8 @@ impl Robot {
             renewal_seed,
             now.monotonic,
         );
-        Ok(Self {
+        let mut robot = Self {
+            pending_start_time: None,
             view: SiteView::new(&config.trust_bundle.timing),
             outbox: Outbox::default(),
             contact_log: ContactLog::new(now.monotonic, &config.robot_id, &seed),
@@ -96,7 +100,9 @@ impl Robot {
             robot_id: config.robot_id,
             key,
             settings: config.settings,
-        })
+        };
+        robot.begin_start(now.monotonic);
+        Ok(robot)
     }
 
     /// Replaces the gateways, of which there may be none. The lease, the contacts and the state of

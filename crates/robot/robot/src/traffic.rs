@@ -151,6 +151,11 @@ impl TrafficControl {
             .unwrap_or(self.preferred_gateway)
     }
 
+    /// Returns the gateway that is the primary while it is open.
+    pub(crate) fn get_preferred_gateway(&self) -> usize {
+        self.preferred_gateway
+    }
+
     /// Returns the first open gateway that `is_usable` accepts. The search starts after `previous`, or
     /// else at the preferred gateway.
     pub(crate) fn select_gateway(

@@ -9,16 +9,18 @@
 //! dead, slow or Byzantine gateway cannot disturb the download from another.
 
 mod assembly;
+mod path;
 mod source;
 
 use alloc::vec::Vec;
 use core::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_core::radio::{GatewayMessage, Query, RefusalReason, Request, Selection};
+use qlease_core::radio::{FragmentSize, GatewayMessage, Query, RefusalReason, Request, Selection};
 use qlease_core::session::Shedding;
 
 pub(crate) use self::assembly::{ChainLinks, Object};
+pub(crate) use self::path::PathProbe;
 use self::source::{Progress, Source};
 use crate::channel::Channel;
 use crate::mapping::GatewayMapping;
@@ -176,16 +178,18 @@ impl Transfer {
     ) -> Option<(usize, Request)> {
         let is_due = |source: &Source| source.download_at.is_some_and(|time| time <= now);
         let (gateway, selection) = if let Some(gateway) = self.sources.iter().position(is_due) {
-            (gateway, self.sources[gateway].select_fragments(now))
+            let path = &mut channel.links[gateway].path;
+            (gateway, self.sources[gateway].select_fragments(now, path))
         } else if self.retry_at.min(self.backup_at) <= now {
             let gateway = self.select_gateway(now, channel)?;
             let is_waiting = self.sources.iter().any(Source::has_download)
                 || self.sources[gateway].is_in_stall()
                 || self.unanswered_count > 0;
             if self.is_optional || is_waiting && !self.is_repair(gateway) {
-                (gateway, Selection::Nothing)
+                (gateway, (Selection::Nothing, FragmentSize::Small))
             } else {
-                (gateway, self.sources[gateway].select_fragments(now))
+                let path = &mut channel.links[gateway].path;
+                (gateway, self.sources[gateway].select_fragments(now, path))
             }
         } else {
             return None;
@@ -228,6 +232,10 @@ impl Transfer {
         // A delivery's echo is a better sample, because it omits the time for which a reply was held.
         let has_echo = matches!(self.query, Query::Lease(_)) && link.session.is_confirmed();
         link.session.record_reply();
+        if matches!(&message, GatewayMessage::Fragment(fragment) if fragment.payload.len() == FragmentSize::Large.get_payload_size())
+        {
+            link.path.record_success();
+        }
         let (progress, round_trip) = source.handle_reply(now, message)?;
         if let Some(round_trip) = round_trip.filter(|_| !has_echo) {
             channel.traffic.record_round_trip(gateway, round_trip);
@@ -246,6 +254,11 @@ impl Transfer {
             }
             Progress::Refused(RefusalReason::Pending) => {
                 self.retry_at = now + PENDING_TIMEOUT;
+                // The next gateway would have the replicas sign the nonce again.
+                if matches!(self.query, Query::Time { .. }) {
+                    let time = self.started_at + BACKUP_DELAY + PENDING_TIMEOUT;
+                    self.backup_at = self.backup_at.max(time);
+                }
                 return Some(Outcome::Refused(RefusalReason::Pending));
             }
             Progress::Refused(reason) => {
@@ -286,6 +299,8 @@ impl Transfer {
         let source = &mut self.sources[gateway];
         source.delay_request(now, channel, INVALID_POLL_DELAY_MAX);
         source.omits_tags = true;
+        // A short receive buffer may have truncated the last fragment.
+        source.abandon_large_fragments(&mut channel.links[gateway].path);
         self.current_gateway = Some(gateway);
         self.leave_gateway(now, gateway);
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::{read_clocks, read_monotonic_time, read_slew_offset_us};
-use qlease_core::radio::{DATAGRAM_SIZE_MAX, GatewayMessage};
+use qlease_core::radio::{GatewayMessage, REPLY_SIZE_MAX};
 use qlease_core::{Lease, MonotonicTime, TrustBundle};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -17,7 +17,7 @@ use crate::renewal::RenewalClient;
 use crate::{ConfigError, ConservativeReason, Event, Robot, RobotConfig, Transmit};
 
 /// One byte more than the limit, so that a decoder sees that a truncated datagram was too large.
-type ReceiveBuffer = [u8; DATAGRAM_SIZE_MAX + 1];
+type ReceiveBuffer = [u8; REPLY_SIZE_MAX + 1];
 
 /// Runs `robot` on `socket` until it has an event or `deadline` passes.
 ///

@@ -27,6 +27,7 @@ mod reader_keys;
 mod responder;
 pub mod runtime;
 mod sessions;
+mod start_pacer;
 mod status_table;
 mod subscriber;
 

@@ -3,31 +3,42 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
+use qlease_core::radio::FragmentSize;
 
 use crate::AddressPair;
 
 /// Outgoing datagrams, stored back to back.
 ///
-/// A *burst* is a run of datagrams for one destination in which all but the last have
-/// [`DATAGRAM_SIZE_MAX`] bytes. That is the layout that UDP segmentation offload expects.
+/// A *burst* is a run of datagrams for one destination in which all but the last have the
+/// datagram size of a [`FragmentSize`]. That is the layout that UDP segmentation offload expects.
 #[derive(Debug, Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
-    bursts: Vec<(AddressPair, Range<usize>)>,
+    bursts: Vec<(AddressPair, FragmentSize, Range<usize>)>,
 }
 
 impl Outbox {
-    /// Adds the burst that `write` appends to its argument, and returns the result of `write`.
+    /// Adds the burst of small datagrams that `write` appends to its argument, and returns the result of `write`.
     pub fn write_burst<T>(
         &mut self,
         destination: AddressPair,
         write: impl FnOnce(&mut Vec<u8>) -> T,
     ) -> T {
+        self.write_sized_burst(destination, FragmentSize::Small, write)
+    }
+
+    /// Does [`Self::write_burst`] with datagrams of `size`.
+    pub fn write_sized_burst<T>(
+        &mut self,
+        destination: AddressPair,
+        size: FragmentSize,
+        write: impl FnOnce(&mut Vec<u8>) -> T,
+    ) -> T {
         let start = self.bytes.len();
         let result = write(&mut self.bytes);
         if self.bytes.len() > start {
-            self.bursts.push((destination, start..self.bytes.len()));
+            self.bursts
+                .push((destination, size, start..self.bytes.len()));
         }
         result
     }
@@ -35,16 +46,21 @@ impl Outbox {
     /// Iterates over the single datagrams and their destinations.
     pub fn iter_datagrams(&self) -> impl Iterator<Item = (SocketAddr, &[u8])> {
         self.iter_chunks(1)
-            .map(|(destination, datagram)| (destination.remote, datagram))
+            .map(|(destination, _, datagram)| (destination.remote, datagram))
     }
 
     /// Iterates over the bursts, divided into parts of at most `datagram_count` datagrams.
-    pub fn iter_chunks(&self, datagram_count: usize) -> impl Iterator<Item = (AddressPair, &[u8])> {
-        self.bursts.iter().flat_map(move |(destination, range)| {
-            self.bytes[range.clone()]
-                .chunks(datagram_count * DATAGRAM_SIZE_MAX)
-                .map(|chunk| (*destination, chunk))
-        })
+    pub fn iter_chunks(
+        &self,
+        datagram_count: usize,
+    ) -> impl Iterator<Item = (AddressPair, FragmentSize, &[u8])> {
+        self.bursts
+            .iter()
+            .flat_map(move |(destination, size, range)| {
+                self.bytes[range.clone()]
+                    .chunks(datagram_count * size.get_datagram_size())
+                    .map(|chunk| (*destination, *size, chunk))
+            })
     }
 
     /// Returns the total size of the datagrams in bytes.

@@ -13,6 +13,7 @@ use crate::discovery_budgets::DiscoveryBudgets;
 use crate::forwarder::ForwardingTargets;
 use crate::join_table::JoinTable;
 use crate::sessions::SessionTable;
+use crate::start_pacer::StartPacer;
 
 /// Each part has its own locks. A thread that also needs the catalog locks that first.
 #[derive(Debug)]
@@ -21,6 +22,7 @@ pub(crate) struct StatusTable {
     pub(crate) forwarding_targets: ForwardingTargets,
     pub(crate) contact_history: Arc<ContactHistory>,
     pub(crate) sessions: SessionTable,
+    pub(crate) starts: Mutex<StartPacer>,
 }
 
 #[derive(Debug, Default)]
@@ -36,6 +38,7 @@ impl StatusTable {
             forwarding_targets: ForwardingTargets::new(seed),
             contact_history: Arc::default(),
             sessions: SessionTable::new(identity_seed),
+            starts: Mutex::default(),
         }
     }
 

@@ -402,6 +402,7 @@ fn create_false_refusal(request_id: u32, rng: &mut StdRng) -> GatewayMessage {
             request_id,
             cookie: qlease_core::radio::Cookie(rng.random()),
             is_request_served: false,
+            start_delay_ms: 0,
         }),
     }
 }

@@ -151,6 +151,7 @@ impl RequestGenerator {
             epoch: Epoch(0),
             query: Query::Lease(query),
             selection: Selection::All,
+            fragment_size: Default::default(),
         };
         let gateways = gateways.iter().map(|&address| (address, Cookie::default()));
         Self {

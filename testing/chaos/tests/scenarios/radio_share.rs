@@ -24,6 +24,24 @@ fn twentieth_of_the_radio_keeps_leases_and_full_speed_returns_within_three_secon
     }
 }
 
+#[test]
+#[ignore = "takes over 10 s"]
+fn restart_of_most_agents_of_an_access_point_slows_no_other_robot() {
+    let faults = "faults = [
+      { at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] },
+      { at_s = 0, kind = 'limit_radio', capacity_percent = 25 },
+      { at_s = 8, duration_s = 0.5, kind = 'stop_robots', robots = { first = 0, count = 64 } },
+      { at_s = 20, duration_s = 0.5, kind = 'stop_robots', robots = { first = 80, count = 64 } },
+    ]";
+    for seed in 1..=2 {
+        let overrides = format!("virtual_time = true\nseed = {seed}\n{faults}");
+        let report =
+            Scenario::read_file("radio/rolling-restart", &overrides).run_without_violation();
+        report.assert_at_most("windows/steady/limited_percent", 0.1);
+        report.assert_at_most("windows/burst/limited_percent", 0.1);
+    }
+}
+
 /// Any shedding of extra syncs would show as degraded time, because contacts are not announced.
 #[test]
 #[ignore = "takes over 10 s"]

@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::envelope::{SessionTag, decode_typed};
 use crate::codec::{self, DecodeError};
-use crate::radio::DATAGRAM_SIZE_MAX;
+use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
 use crate::{DatagramType, RobotId, Statement};
 
-/// Asks for a [`HandshakeReply::Welcome`] and a cookie.
+/// Asks for a [`HandshakeReply::Welcome`]. A robot without a grant gets only a cookie.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
     /// Unpredictable, and repeated in the replies.
@@ -79,6 +79,8 @@ pub struct Welcome {
     pub request_id: u32,
     /// The sequence number after which a restarted robot continues.
     pub last_sequence: u64,
+    /// The cookie for the robot's address.
+    pub cookie: Cookie,
 }
 
 impl Statement for Welcome {

@@ -42,7 +42,7 @@ use super::compact::{
 };
 use super::proof::{ProofItem, ProofStamp};
 use crate::pose::StampedPose;
-use crate::radio::{AttestationTag, Cookie, LeaseQuery, Query, Request, Selection};
+use crate::radio::{AttestationTag, Cookie, FragmentSize, LeaseQuery, Query, Request, Selection};
 use crate::rate_limit::TokenBucket;
 use crate::status::Report;
 use crate::{Epoch, GrantIndex, MonotonicTime, RobotId, SiteId, SiteVersion, WallTime};
@@ -127,6 +127,8 @@ pub struct LeaseRequest {
     pub attestations: Vec<AttestationTag>,
     /// See [`Request::selection`].
     pub selection: Selection,
+    /// See [`Request::fragment_size`].
+    pub fragment_size: FragmentSize,
     /// The grants of the robot's contacts. Those that the update removes and replaces are appended
     /// to it; see [`decode_lease_object`](crate::radio::decode_lease_object).
     #[borsh(serialize_with = "write_indexes", deserialize_with = "read_indexes")]
@@ -148,6 +150,7 @@ impl LeaseRequest {
                 attestations: self.attestations.clone(),
             }),
             selection: self.selection,
+            fragment_size: self.fragment_size,
         }
     }
 }

@@ -13,7 +13,7 @@ use qlease_fixtures::{TestCluster, create_grant};
 
 fn select_fragments(selection: Selection, object: &[u8]) -> Vec<Fragment> {
     let mut output = Vec::new();
-    encode_fragments(7, selection, 9, object, &mut output).unwrap();
+    encode_fragments(7, (selection, Default::default()), 9, object, &mut output).unwrap();
     let decode_fragment = |datagram| match GatewayMessage::decode(datagram).unwrap() {
         GatewayMessage::Fragment(fragment) => fragment,
         message => panic!("expected a fragment, got {message:?}"),
@@ -70,7 +70,13 @@ fn selection_limits_the_fragments() {
 #[test]
 fn oversized_object_is_refused() {
     let object = vec![0; OBJECT_SIZE_MAX + 1];
-    let result = encode_fragments(1, Selection::All, 1, &object, &mut Vec::new());
+    let result = encode_fragments(
+        1,
+        (Selection::All, Default::default()),
+        1,
+        &object,
+        &mut Vec::new(),
+    );
     assert_eq!(result, Err(ObjectSizeError(object.len())));
 }
 
@@ -104,11 +110,13 @@ fn cookie_reply_is_smaller_than_the_smallest_request() {
         epoch: Epoch(0),
         query: Query::EpochChange,
         selection: Selection::All,
+        fragment_size: Default::default(),
     });
     let reply = GatewayMessage::Cookie(CookieReply {
         request_id,
         cookie,
         is_request_served: false,
+        start_delay_ms: 0,
     });
     assert!(encode(&reply).len() < encode(&request).len());
 }

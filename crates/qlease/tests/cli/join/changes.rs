@@ -155,6 +155,7 @@ fn download_directory(gateway: SocketAddr) -> anyhow::Result<SignedDirectory> {
             epoch: Epoch(0),
             query: Query::Document(DocumentQuery::Directory),
             selection: download.select_fragments(),
+            fragment_size: Default::default(),
         });
         socket.send_to(&codec::encode(&request), gateway)?;
         let mut has_ended = false;

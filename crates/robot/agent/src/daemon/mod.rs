@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_config::ConfigFile;
-use qlease_core::radio::DATAGRAM_SIZE_MAX;
+use qlease_core::radio::REPLY_SIZE_MAX;
 use qlease_robot::{Robot, RobotConfig};
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
@@ -218,7 +218,7 @@ async fn drive_robot(
     mut relayed_datagrams: mpsc::Receiver<OutgoingDatagram>,
 ) {
     // The extra byte lets the decoder see that a truncated datagram was too large.
-    let mut buffer = [0; DATAGRAM_SIZE_MAX + 1];
+    let mut buffer = [0; REPLY_SIZE_MAX + 1];
     let mut bundle = agent.lock().robot.get_trust_bundle().clone();
     let mut epoch_writes = agent.is_epoch_stored.subscribe();
     loop {

@@ -25,9 +25,9 @@ pub const STATE_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 /// A larger file is written less often, which bounds the average write rate at about 2.5 kB/s.
 const PAIR_KEYS_PER_INTERVAL: usize = 1024;
 
-/// How often a changed grant table is written before the shutdown. After a crash the robot downloads
-/// the later changes. A site of 10,000 robots then writes at most 0.9 kB/s.
-const GRANT_TABLE_WRITE_INTERVAL: Duration = Duration::from_secs(600);
+/// The least time between the writes of a changed grant table before the shutdown, for each of its grants.
+/// That bounds their rate at 0.9 kB/s. After a crash the robot downloads the later changes.
+const TABLE_WRITE_INTERVAL_PER_GRANT: Duration = Duration::from_millis(60);
 
 /// The interval between attempts while writes fail.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -51,9 +51,9 @@ impl TableWriteTimer {
         now >= self.0
     }
 
-    /// Starts the interval after a write.
-    pub fn record_write(&mut self, now: MonotonicTime) {
-        self.0 = now + GRANT_TABLE_WRITE_INTERVAL;
+    /// Starts the interval after a write of `table`.
+    pub fn record_write(&mut self, now: MonotonicTime, table: &GrantTable) {
+        self.0 = now + TABLE_WRITE_INTERVAL_PER_GRANT * table.get_index_limit();
     }
 }
 
@@ -188,8 +188,8 @@ impl StateWriter {
             && self.table_timer.is_due(read_monotonic_time())
         {
             self.directory.write_grant_table(&table)?;
+            self.table_timer.record_write(read_monotonic_time(), &table);
             self.stored.grant_table = Some(table);
-            self.table_timer.record_write(read_monotonic_time());
         }
         self.directory.reserve_bundle_space()?;
         // Other files are written rarely, and an operator must know beforehand that they cannot be.

@@ -63,8 +63,8 @@ impl PeerSet {
         }
     }
 
-    pub(crate) fn enable_grant_table(&mut self, stored: GrantTable) {
-        self.grant_table = Some(TableFollower::new(stored));
+    pub(crate) fn enable_grant_table(&mut self, stored: GrantTable, is_starting: bool) {
+        self.grant_table = Some(TableFollower::new(stored, is_starting));
     }
 
     pub(crate) fn get_grant_table(&self) -> Option<&GrantTable> {
@@ -83,6 +83,11 @@ impl PeerSet {
             .as_ref()
             .filter(|_| has_room)?
             .create_request()
+    }
+
+    /// Returns the request of a poll before the first lease.
+    pub(crate) fn create_start_table_request(&self) -> Option<TableRequest> {
+        self.grant_table.as_ref()?.create_start_request()
     }
 
     pub(super) fn handle_table_reply(

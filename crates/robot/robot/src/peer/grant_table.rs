@@ -19,6 +19,10 @@ use crate::view::{CertifiedChange, SiteView};
 
 /// The grants of a pass that one path pays for. A path has the bytes of nine, and often costs frames.
 const CREDIT_PER_PATH: u32 = 16;
+/// The credit of a stored table: about the bytes of the 15 paths that a start without it needs.
+const START_CREDIT: u32 = 128;
+/// The most replies for a stored table before the first lease. They hold that many grants.
+const START_REPLY_COUNT_MAX: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct TableFollower {
@@ -28,6 +32,7 @@ pub(super) struct TableFollower {
     credit: u32,
     /// The credit that the last declined pass needed.
     required_credit: u32,
+    reply_count: u32,
 }
 
 struct CertifiedTable {
@@ -57,9 +62,11 @@ struct Pass {
 pub(crate) struct InvalidTable;
 
 impl TableFollower {
-    pub(super) fn new(stored: GrantTable) -> Self {
+    pub(super) fn new(stored: GrantTable, is_starting: bool) -> Self {
+        let is_stored = stored.get_root() != Digest::ZERO;
         Self {
-            draft: (stored.get_root() != Digest::ZERO).then(|| Draft {
+            credit: START_CREDIT * u32::from(is_stored && is_starting),
+            draft: is_stored.then(|| Draft {
                 table: stored,
                 ..Draft::default()
             }),
@@ -133,7 +140,14 @@ impl TableFollower {
         })
     }
 
+    /// Does [`Self::create_request`] for requests that follow each other without a pause.
+    pub(super) fn create_start_request(&self) -> Option<TableRequest> {
+        self.create_request()
+            .filter(|_| self.reply_count < START_REPLY_COUNT_MAX)
+    }
+
     pub(super) fn handle_reply(&mut self, reply: TableReply) -> Result<(), InvalidTable> {
+        self.reply_count = self.reply_count.saturating_add(1);
         let Some(request) = self.create_request() else {
             return Ok(());
         };

@@ -84,6 +84,15 @@ impl super::RenewalClient {
         clock.refresh_interval = Duration::from_secs(interval_s.into());
         clock.refresh_at = clock.refresh_at.min(now + clock.refresh_interval);
     }
+
+    /// Starts the first measurement again at `time`, because an old nonce would loosen its bound.
+    pub(crate) fn postpone_quorum_time(&mut self, time: MonotonicTime) {
+        if !self.clock.has_bound() {
+            self.transfers.clear();
+            self.clock.refresh_at = time;
+            self.timeout = self.compute_timeout();
+        }
+    }
 }
 
 impl QuorumClock {

@@ -6,7 +6,7 @@ use core::net::SocketAddr;
 use qlease_core::SitePolicy;
 use qlease_core::epoch_preview::EpochPreview;
 use qlease_core::radio::Query;
-use qlease_core::radio::{DocumentQuery, Request, Selection};
+use qlease_core::radio::{DocumentQuery, FragmentSize, Request, Selection};
 use qlease_core::session::SessionRequest;
 
 use crate::{Robot, TrafficClass};
@@ -44,6 +44,7 @@ impl Robot {
                 epoch: channel.epoch,
                 query: Query::Document(query),
                 selection,
+                fragment_size: FragmentSize::Small,
             };
             let request = SessionRequest::Object(request);
             link.send_in_session(&mut self.outbox, &request, TrafficClass::Control);

@@ -207,7 +207,8 @@ impl Robot {
     /// then costs no Merkle path on the radio. `stored` is an earlier result of [`Self::get_grant_table`],
     /// or empty. It is not trusted, and a stale or damaged one only costs a download.
     pub fn enable_grant_table(&mut self, stored: GrantTable) {
-        self.peers.enable_grant_table(stored);
+        self.peers
+            .enable_grant_table(stored, self.view.get_version().is_none());
     }
 
     /// Returns the grant table to persist. A clone shares its memory.

@@ -11,7 +11,7 @@ use qlease_core::session::{HandshakeReply, Hello, SessionKey};
 use super::Robot;
 use crate::channel::Channel;
 use crate::event::TrafficClass;
-use crate::link::SessionStep;
+use crate::link::{GatewayLink, SessionStep};
 use crate::policy::{HELLO_SPREAD, IDLE_SESSION_INTERVAL};
 use crate::traffic::GatewayIndexes;
 
@@ -64,13 +64,16 @@ impl Robot {
             return;
         };
         self.record_gateway_reply(now);
-        let session = &mut self.renewal.channel.links[gateway].session;
+        let GatewayLink {
+            session, cookie, ..
+        } = &mut self.renewal.channel.links[gateway];
         match reply {
             HandshakeReply::Welcome {
                 welcome,
                 ciphertext,
                 tag,
             } => {
+                *cookie = welcome.cookie;
                 let had_unpinned_key = session.has_unpinned_key();
                 session.handle_welcome(now, welcome, tag, || {
                     SessionKey::new(&self.key.decapsulate_secret(ciphertext))
@@ -98,6 +101,7 @@ impl Robot {
             return;
         };
         self.record_gateway_reply(now);
+        self.schedule_start(now, reply);
         if self.renewal.channel.links[gateway].handle_cookie(now, reply) {
             self.begin_session_close(now, gateway);
         }

@@ -92,7 +92,10 @@ impl Robot {
 
     /// Sends a sync that only keeps or confirms the session.
     pub(super) fn send_empty_sync(&mut self, now: MonotonicTime, gateway: usize, kind: SyncKind) {
-        let request = SessionRequest::Sync(self.create_sync(now, gateway, kind));
+        let request = SessionRequest::Sync(Sync {
+            items: Vec::from_iter(self.create_start_item(gateway)),
+            ..self.create_sync(now, gateway, kind)
+        });
         self.renewal.channel.links[gateway].send_in_session(
             &mut self.outbox,
             &request,
@@ -181,8 +184,12 @@ impl Robot {
                     }
                 }
                 item => {
+                    let is_table = matches!(item, DeliveryItem::Table(_));
                     let (peers, mut context) = self.borrow_peers(now);
                     peers.handle_item(&mut context, gateway, item);
+                    if is_table {
+                        self.continue_start_download(now, gateway);
+                    }
                 }
             }
         }
@@ -271,6 +278,7 @@ impl Robot {
             expiry: query.expiry,
             attestations: query.attestations,
             selection: request.selection,
+            fragment_size: request.fragment_size,
             contact_grants: match request.selection {
                 Selection::Nothing => Vec::new(),
                 Selection::All | Selection::Missing { .. } => self.sync.contact_grants.clone(),

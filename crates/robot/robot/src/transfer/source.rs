@@ -3,11 +3,14 @@
 use alloc::vec::Vec;
 use core::time::Duration;
 
-use qlease_core::radio::{Cookie, GatewayMessage, ObjectId, RefusalReason, Request, Selection};
+use qlease_core::radio::{
+    Cookie, FragmentSize, GatewayMessage, ObjectId, RefusalReason, Request, Selection,
+};
 use qlease_core::session::SYNC_PERIOD_MAX;
 use qlease_core::{Backoff, MonotonicTime};
 use smallvec::SmallVec;
 
+use super::PathProbe;
 use super::assembly::{Assembly, Object};
 use crate::channel::Channel;
 use crate::policy::{
@@ -36,6 +39,7 @@ struct SentRequest {
     selects_fragments: bool,
     /// The object whose fragments were selected, if the request named one.
     object_id: Option<ObjectId>,
+    fragment_size: FragmentSize,
     is_answered: bool,
 }
 
@@ -58,6 +62,8 @@ pub(super) struct Source {
     has_rejected_cookie: bool,
     requests: SmallVec<[SentRequest; 2]>,
     assembly: Option<Assembly>,
+    /// That of new downloads, once one has been requested.
+    fragment_size: Option<FragmentSize>,
 }
 
 impl Source {
@@ -106,12 +112,37 @@ impl Source {
     }
 
     /// Selects the fragments that are missing.
-    pub(super) fn select_fragments(&mut self, now: MonotonicTime) -> Selection {
+    pub(super) fn select_fragments(
+        &mut self,
+        now: MonotonicTime,
+        path: &mut PathProbe,
+    ) -> (Selection, FragmentSize) {
         self.download_at = None;
         self.download_started_at.get_or_insert(now);
-        self.assembly
+        if self
+            .assembly
+            .as_ref()
+            .is_some_and(Assembly::lacks_large_fragments)
+        {
+            self.abandon_large_fragments(path);
+        }
+        let size = *self.fragment_size.get_or_insert_with(|| path.select_size());
+        // An abandoned assembly stays, because its fragments may only be late.
+        let assembly = self
+            .assembly
             .as_mut()
-            .map_or(Selection::All, Assembly::request_missing_fragments)
+            .filter(|assembly| assembly.fragment_size == size);
+        (
+            assembly.map_or(Selection::All, Assembly::request_missing_fragments),
+            size,
+        )
+    }
+
+    /// Continues with small fragments.
+    pub(super) fn abandon_large_fragments(&mut self, path: &mut PathProbe) {
+        if self.fragment_size.replace(FragmentSize::Small) == Some(FragmentSize::Large) {
+            path.record_failure();
+        }
     }
 
     pub(super) fn record_request(&mut self, now: MonotonicTime, request: &Request) {
@@ -141,6 +172,7 @@ impl Source {
                 Selection::Missing { object_id, .. } => Some(object_id),
                 Selection::Nothing | Selection::All => None,
             },
+            fragment_size: request.fragment_size,
             is_answered: false,
         });
     }
@@ -223,6 +255,7 @@ impl Source {
                 if !summary.last_fragment.is_empty() {
                     assembly.insert_fragment(summary.fragment_count - 1, summary.last_fragment);
                 }
+                assembly.is_sent = summary.is_selected;
                 assembly.insert_links(summary.links);
                 Some(complete(assembly))
             }
@@ -250,15 +283,11 @@ impl Source {
         object_id: ObjectId,
         fragment_count: u8,
     ) -> Option<&mut Assembly> {
+        let layout = (object_id, fragment_count, request.fragment_size);
         match &self.assembly {
-            Some(assembly) if assembly.is_for_object(object_id, fragment_count) => {
-                self.assembly.as_mut()
-            }
+            Some(assembly) if assembly.is_for_object(layout) => self.assembly.as_mut(),
             Some(_) if self.is_superseded(request) => None,
-            _ => Some(
-                self.assembly
-                    .insert(Assembly::new(object_id, fragment_count)),
-            ),
+            _ => Some(self.assembly.insert(Assembly::new(layout))),
         }
     }
 

@@ -30,6 +30,7 @@ fn forge_replies(hello: &Hello, site_version: SiteVersion) -> [Vec<u8>; 2] {
     let welcome = Welcome {
         request_id: hello.request_id,
         last_sequence: 0,
+        cookie: Cookie([7; 8]),
     };
     let handshake_reply = HandshakeReply::Welcome {
         tag: key.compute_welcome_tag(&welcome),
@@ -116,6 +117,7 @@ fn forged_replies_to_every_request_close_no_session() {
                         request_id,
                         cookie,
                         is_request_served,
+                        start_delay_ms: 0,
                     }))
                 });
                 let unknown_session = codec::encode(&HandshakeReply::UnknownSession { request_id });
@@ -230,6 +232,7 @@ fn each_forged_cookie_causes_at_most_two_probes() {
                 request_id,
                 cookie: Cookie([1 + index as u8 % 2; 8]),
                 is_request_served: false,
+                start_delay_ms: 0,
             }));
             fleet.in_flight.push_back(create_reply(&request, payload));
             fleet.run_steps(interval_ms, &mut count_requests);

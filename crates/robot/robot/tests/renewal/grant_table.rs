@@ -147,6 +147,20 @@ fn one_path_of_a_changed_peer_pays_for_the_changes() {
 }
 
 #[test]
+fn outdated_table_is_current_before_the_first_lease() {
+    let mut fleet = boot_fleet(|fleet| {
+        let table = fleet.site.create_table();
+        fleet.site.change_grants(fleet.now, 48..100, [20]);
+        let robots = std::mem::take(&mut fleet.robots);
+        fleet.run_for(5000);
+        fleet.robots = robots;
+        table
+    });
+    assert_current_table(&fleet);
+    assert_eq!(meet_peers(&mut fleet, 1..8, 1000), 0);
+}
+
+#[test]
 fn damaged_table_gives_no_grant_and_is_replaced() {
     for version in [1, 1000] {
         let mut fleet = boot_fleet(|fleet| {
@@ -155,8 +169,18 @@ fn damaged_table_gives_no_grant_and_is_replaced() {
             table.version = SiteVersion(version);
             table
         });
-        assert_eq!(fleet.robots[0].get_grant_table_version(), None);
-        assert_eq!(meet_peers(&mut fleet, 1..4, 10_000), 3);
+        // The gateway knows no changes after a version that it has not reached, and sends the whole table.
+        let expected = (version == 1000).then_some(SiteVersion(1));
+        assert_eq!(fleet.robots[0].get_grant_table_version(), expected);
+        let handle = fleet.begin_contact(0, 1);
+        fleet.run_for(1000);
+        assert!(fleet.is_trusted(0, handle));
+        assert!(
+            !fleet.robots[0]
+                .check_peer(fleet.now, handle, ZoneId(9))
+                .is_trusted()
+        );
+        meet_peers(&mut fleet, 2..4, 10_000);
         assert_current_table(&fleet);
     }
 }

@@ -159,6 +159,7 @@ impl Harness {
                     expiry: WallTime::ZERO,
                     links: Vec::new(),
                     last_fragment: Vec::new(),
+                    is_selected: true,
                 });
                 self.replies.push((
                     self.now + Duration::from_millis(2 * HOP_DELAY_MS),

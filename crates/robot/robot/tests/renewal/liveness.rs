@@ -1,9 +1,13 @@
 //! A robot keeps or regains its lease despite loss, outages and one faulty gateway.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use qlease_core::Epoch;
-use qlease_core::radio::{Cookie, CookieReply, GatewayMessage, Refusal, RefusalReason, Selection};
+use qlease_core::radio::{
+    Cookie, CookieReply, DATAGRAM_SIZE_MAX, GatewayMessage, Refusal, RefusalReason, Selection,
+};
+use qlease_core::{Epoch, codec};
 use qlease_robot::{ConservativeReason, Event, Renewal};
 
 use crate::harness::{CHAIN_LENGTH, Harness};
@@ -20,7 +24,7 @@ fn compute_latency_ms(renewal: &Renewal) -> u128 {
 
 #[test]
 fn renewal_takes_one_request_and_with_chains_no_fragment() {
-    for (chain_length, expected_fragment_count) in [(0, 55), (CHAIN_LENGTH, 0)] {
+    for (chain_length, expected_fragment_count) in [(0, 40), (CHAIN_LENGTH, 0)] {
         let (mut harness, _) = Harness::start(chain_length);
         let trace = harness.run_for(10_000);
         assert_eq!(trace.get_selections(), [Selection::All; 5]);
@@ -57,19 +61,75 @@ fn renewals_continue_across_chains_and_versions() {
 fn only_the_lost_datagram_is_retransmitted() {
     for chain_length in [0, CHAIN_LENGTH] {
         let (mut harness, _) = Harness::start(chain_length);
-        // Datagram 11 is the summary.
-        for lost_index in 0..12 {
-            harness
-                .site
-                .change_grants(harness.now, [20 + lost_index], []);
-            let mut indexes = 0..;
-            harness
-                .intercept_replies(move |_, _| (indexes.next() != Some(lost_index)).then_some(0));
+        // Datagram 8 or 9 is the summary, depending on the size of the robot's proof.
+        for (step, lost_index) in (0..).zip((0..9).chain([8, 8, 8])) {
+            harness.site.change_grants(harness.now, [20 + step], []);
+            let messages = Rc::new(RefCell::new(Vec::new()));
+            let sent_messages = messages.clone();
+            harness.intercept_replies(move |_, message| {
+                sent_messages.borrow_mut().push(message.clone());
+                (sent_messages.borrow().len() != lost_index as usize + 1).then_some(0)
+            });
             let trace = harness.run_renewal();
             assert_eq!(trace.requests.len(), 2);
-            assert_eq!(trace.fragment_count, 11 + usize::from(lost_index < 11));
+            let messages = messages.take();
+            let is_summary = |message: &_| matches!(message, GatewayMessage::Summary(_));
+            let first_count = messages.iter().position(is_summary).unwrap();
+            assert_eq!(
+                trace.fragment_count,
+                first_count + usize::from((lost_index as usize) < first_count)
+            );
             assert!(compute_latency_ms(&trace.renewals[0]) <= 50);
         }
+    }
+}
+
+#[test]
+fn path_that_drops_large_fragments_costs_a_round_trip_in_few_downloads() {
+    let (mut harness, _) = Harness::start(0);
+    harness.intercept_replies(|_, message| {
+        (codec::encode(message).len() <= DATAGRAM_SIZE_MAX).then_some(0)
+    });
+    let traces = Vec::from_iter((0..40).map(|_| harness.run_renewal()));
+    for trace in &traces {
+        assert_eq!(trace.conservative_ms, 0);
+        assert!(compute_latency_ms(&trace.renewals[0]) <= 50);
+    }
+    let probe_indexes = (0..40).filter(|&index| traces[index].requests.len() > 1);
+    assert_eq!(Vec::from_iter(probe_indexes), [0, 1, 3, 7, 15, 31]);
+
+    harness.intercept_replies(|_, _| Some(0));
+    harness.run_for(64_000);
+    assert_eq!(harness.run_renewal().fragment_count, 8);
+}
+
+#[test]
+fn download_survives_a_path_that_stops_passing_large_fragments() {
+    let mut harness = Harness::new(0, |config| config.gateways.truncate(1));
+    harness.run_for(3000);
+    harness.run_renewal();
+    let mut indexes = 0..;
+    harness.intercept_replies(move |_, message| {
+        (indexes.next()? < 3 || codec::encode(message).len() <= DATAGRAM_SIZE_MAX).then_some(0)
+    });
+    assert!(compute_latency_ms(&harness.run_renewal().renewals[0]) <= 150);
+}
+
+#[test]
+fn start_waits_only_behind_a_queue_and_for_a_bounded_time() {
+    for (queue_delay_ms, expected_ms) in [(0, 0..200), (40, 1500..1900)] {
+        let mut harness = Harness::new(CHAIN_LENGTH, |_| {});
+        harness.intercept_replies(move |_, message| {
+            if let GatewayMessage::Cookie(reply) = message {
+                reply.start_delay_ms = u16::MAX;
+            }
+            Some(queue_delay_ms)
+        });
+        let conservative_ms = harness.run_for(4000).conservative_ms;
+        assert!(
+            expected_ms.contains(&conservative_ms),
+            "{conservative_ms} ms"
+        );
     }
 }
 
@@ -89,7 +149,7 @@ fn silence_yields_only_requests_without_fragments_at_a_bounded_rate() {
     let (mut harness, _) = Harness::start(0);
     harness.intercept_replies(|_, _| None);
     let trace = harness.run_for(11_700);
-    assert_eq!(trace.fragment_count, 11);
+    assert_eq!(trace.fragment_count, 8);
     assert!(
         trace.requests.len() < 30,
         "{} requests in 10 s",
@@ -111,7 +171,7 @@ fn congested_radio_causes_no_second_download() {
     harness.intercept_replies(|_, _| Some(240));
     for _ in 0..5 {
         let trace = harness.run_renewal();
-        assert_eq!((trace.fragment_count, trace.renewals.len()), (11, 1));
+        assert_eq!((trace.fragment_count, trace.renewals.len()), (8, 1));
     }
 }
 
@@ -186,6 +246,7 @@ const GATEWAY_FAULTS: [(&str, Fault); 9] = [
             request_id,
             cookie: Cookie([1; 8]),
             is_request_served: false,
+            start_delay_ms: 0,
         });
         Some(0)
     }),

@@ -9,9 +9,9 @@ use qlease_fixtures::TestCluster;
 
 use crate::harness::{CHAIN_LENGTH, Harness};
 
-/// The fragments of an ML-DSA certificate, and of an epoch change.
-const CERTIFICATE_COUNT: usize = 11;
-const CHANGE_COUNT: usize = 26;
+/// The large fragments of an ML-DSA certificate, and of an epoch change.
+const CERTIFICATE_COUNT: usize = 8;
+const CHANGE_COUNT: usize = 22;
 
 /// Rotates the keys after `edit_preview`, and returns the fragments that the robot needed.
 fn count_fragments(edit_preview: impl FnOnce(&mut EpochPreview)) -> usize {
@@ -37,8 +37,8 @@ fn count_fragments(edit_preview: impl FnOnce(&mut EpochPreview)) -> usize {
 }
 
 #[test]
-fn preview_reduces_the_change_to_one_fragment() {
-    assert_eq!(count_fragments(|_| {}), 1 + CERTIFICATE_COUNT);
+fn preview_reduces_the_change_to_one_summary() {
+    assert_eq!(count_fragments(|_| {}), CERTIFICATE_COUNT);
 }
 
 #[test]
@@ -48,13 +48,13 @@ fn robot_downloads_only_the_closings_that_two_replicas_have_falsified() {
         preview.closings[0] = SealedClosing::new(&false_closings[0]);
         preview.closings.pop();
     });
-    assert_eq!(fragment_count, 1 + 5 + CERTIFICATE_COUNT);
+    assert_eq!(fragment_count, 3 + CERTIFICATE_COUNT);
 }
 
 #[test]
 fn r11_preview_of_another_bundle_is_not_adopted() {
     let fragment_count = count_fragments(|preview| preview.next_bundle.replicas.swap(0, 1));
-    assert_eq!(fragment_count, 1 + CHANGE_COUNT + CERTIFICATE_COUNT);
+    assert_eq!(fragment_count, CHANGE_COUNT + CERTIFICATE_COUNT);
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn slow_download_of_a_change_keeps_its_fragments() {
     // Only one fragment of the change in 60 passes, so that its download takes seconds.
     let mut fragment_indexes = 0..;
     harness.intercept_replies(move |_, message| match message {
-        GatewayMessage::Fragment(fragment) if usize::from(fragment.count) == CHANGE_COUNT => {
+        GatewayMessage::Fragment(fragment) if usize::from(fragment.count) >= CHANGE_COUNT => {
             (fragment_indexes.next()? % 60 == 0).then_some(0)
         }
         _ => Some(0),

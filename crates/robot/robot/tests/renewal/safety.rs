@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::radio::{
-    DATAGRAM_SIZE_MAX, FRAGMENT_PAYLOAD_SIZE, GatewayMessage, LeaseUpdate, Query, Selection,
-    Summary, encode_fragments, encode_lease_update,
+    DATAGRAM_SIZE_MAX, FragmentSize, GatewayMessage, LeaseUpdate, Query, Selection, Summary,
+    encode_fragments, encode_lease_update,
 };
 use qlease_core::{
     Digest, GrantIndex, MerkleProof, MonotonicTime, RemovalSet, SiteId, SiteVersion, VerifyError,
@@ -278,6 +278,7 @@ fn r10_gateway_cannot_hide_a_removal_in_an_earlier_header() {
     let mut reply = record_reply(&mut recorder);
     let payloads = reply.iter_mut().filter_map(|message| match message {
         GatewayMessage::Fragment(fragment) => Some(&mut fragment.payload),
+        GatewayMessage::Summary(summary) => Some(&mut summary.last_fragment),
         _ => None,
     });
     let payloads: Vec<_> = payloads.collect();
@@ -289,7 +290,7 @@ fn r10_gateway_cannot_hide_a_removal_in_an_earlier_header() {
     update.site_change.as_mut().unwrap().headers[0].removals = RemovalSet::default();
     for (payload, forged) in payloads
         .into_iter()
-        .zip(codec::encode(&update).chunks(FRAGMENT_PAYLOAD_SIZE))
+        .zip(codec::encode(&update).chunks(FragmentSize::Large.get_payload_size()))
     {
         *payload = forged.to_vec();
     }
@@ -334,8 +335,14 @@ fn largest_removal_set_takes_memory_in_proportion_to_its_encoding() {
     );
     harness.intercept_replies(|_, _| None);
     let request_id = run_unanswered_renewal(&mut harness);
-    let fragment_count =
-        encode_fragments(request_id, Selection::All, 1, &object, &mut datagrams).unwrap();
+    let fragment_count = encode_fragments(
+        request_id,
+        (Selection::All, Default::default()),
+        1,
+        &object,
+        &mut datagrams,
+    )
+    .unwrap();
     let summary = Summary {
         request_id,
         object_id: 1,
@@ -343,6 +350,7 @@ fn largest_removal_set_takes_memory_in_proportion_to_its_encoding() {
         expiry: WallTime::ZERO,
         links: vec![],
         last_fragment: vec![],
+        is_selected: true,
     };
     let summary = codec::encode(&GatewayMessage::Summary(summary));
 

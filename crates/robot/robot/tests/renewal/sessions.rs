@@ -65,6 +65,7 @@ fn request_whole_lease(fleet: &mut Fleet, gateway: usize, robot_index: u32) -> V
                 attestations: Vec::new(),
             }),
             selection: Selection::All,
+            fragment_size: Default::default(),
         }))
     })
 }

@@ -115,6 +115,10 @@ fn proofs_for_the_most_contacts_span_several_datagrams() {
             fleet
                 .in_flight
                 .iter()
+                .filter(
+                    |datagram| qlease_core::DatagramType::read(&datagram.payload)
+                        != Some(qlease_core::DatagramType::Fragment)
+                )
                 .all(|datagram| datagram.payload.len() <= 1200)
         );
     });

@@ -33,6 +33,7 @@ impl Responder {
             source: SourceKey::Address(destination.remote),
             request_id,
             selection: Selection::All,
+            fragment_size: Default::default(),
         };
         let cookie_status = self.check_cookie(now, reply, cookie, outbox)?;
         let is_charged = self.try_charge_robot(now, destination, &query);

@@ -175,9 +175,19 @@ impl Responder {
             source: SourceKey::Address(destination.remote),
             request_id: request.request_id,
             selection: request.selection,
+            fragment_size: request.fragment_size,
         };
         if request.query == Query::Document(DocumentQuery::Directory) {
             return self.serve_directory(now, catalog, &request, reply, outbox);
+        }
+        if request.cookie == Cookie::default() && matches!(request.query, Query::Time { .. }) {
+            let delay = (self.status_table.starts.lock()).assign_delay(now, request.request_id);
+            let message = CookieReply {
+                start_delay_ms: delay.as_millis() as u16,
+                ..self.create_cookie_reply(now, reply, false)
+            };
+            reply.send_message(&GatewayMessage::Cookie(message), outbox);
+            return Err(Outcome::Cookie);
         }
         self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
             responder.serve_object(now, catalog, &request, reply, outbox)
@@ -347,14 +357,21 @@ impl Responder {
         is_request_served: bool,
         outbox: &mut Outbox,
     ) {
-        let cookie = self.cookie_key.create_cookie(now, reply.destination.remote);
-        reply.send_message(
-            &GatewayMessage::Cookie(CookieReply {
-                request_id: reply.request_id,
-                cookie,
-                is_request_served,
-            }),
-            outbox,
-        );
+        let message = self.create_cookie_reply(now, reply, is_request_served);
+        reply.send_message(&GatewayMessage::Cookie(message), outbox);
+    }
+
+    fn create_cookie_reply(
+        &self,
+        now: MonotonicTime,
+        reply: Reply,
+        is_request_served: bool,
+    ) -> CookieReply {
+        CookieReply {
+            request_id: reply.request_id,
+            cookie: self.cookie_key.create_cookie(now, reply.destination.remote),
+            is_request_served,
+            start_delay_ms: 0,
+        }
     }
 }

@@ -4,8 +4,8 @@ use borsh::BorshSerialize;
 use qlease_core::WallTime;
 use qlease_core::codec::encode_into;
 use qlease_core::radio::{
-    FRAGMENT_PAYLOAD_SIZE, FragmentMask, GatewayMessage, INLINE_FRAGMENT_SIZE_MAX, ObjectId,
-    Refusal, RefusalReason, Selection, Summary, encode_fragments,
+    FragmentMask, FragmentSize, GatewayMessage, INLINE_FRAGMENT_SIZE_MAX, ObjectId, Refusal,
+    RefusalReason, Selection, Summary, encode_fragments,
 };
 
 use super::sources::SourceKey;
@@ -19,6 +19,7 @@ pub(super) struct Reply {
     pub(super) source: SourceKey,
     pub(super) request_id: u32,
     pub(super) selection: Selection,
+    pub(super) fragment_size: FragmentSize,
 }
 
 impl Reply {
@@ -46,18 +47,21 @@ impl Reply {
         Ok(())
     }
 
-    /// Does [`Self::send_fragments`]. In a session, a short last fragment is in the summary instead.
+    /// Does [`Self::send_fragments`]. In a session or with large fragments, a short last one is in the
+    /// summary instead.
     pub(super) fn send_inline_fragments(
         self,
         object_id: ObjectId,
         object: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Summary, RefusalReason> {
-        let last_index = object.len() / FRAGMENT_PAYLOAD_SIZE;
-        let last_fragment = &object[last_index * FRAGMENT_PAYLOAD_SIZE..];
+        let payload_size = self.fragment_size.get_payload_size();
+        let last_index = object.len() / payload_size;
+        let last_fragment = &object[last_index * payload_size..];
         let last_bit = FragmentMask::unbounded_shl(1, last_index as u32);
         let mask = self.selection.get_mask(object_id);
-        if !matches!(self.source, SourceKey::Session(..))
+        let is_plain = !matches!(self.source, SourceKey::Session(..));
+        if is_plain && self.fragment_size == FragmentSize::Small
             || !(1..=INLINE_FRAGMENT_SIZE_MAX).contains(&last_fragment.len())
             || mask & last_bit == 0
         {
@@ -67,6 +71,7 @@ impl Reply {
         let selection = Selection::Missing { object_id, mask };
         Ok(Summary {
             last_fragment: last_fragment.to_vec(),
+            is_selected: true,
             ..Self { selection, ..self }.send_fragments(object_id, object, outbox)?
         })
     }
@@ -82,17 +87,25 @@ impl Reply {
             destination,
             request_id,
             selection,
+            fragment_size,
             ..
         } = self;
         let fragment_count = outbox
-            .write_burst(destination, |output| {
-                encode_fragments(request_id, selection, object_id, object, output)
+            .write_sized_burst(destination, fragment_size, |output| {
+                encode_fragments(
+                    request_id,
+                    (selection, fragment_size),
+                    object_id,
+                    object,
+                    output,
+                )
             })
             .map_err(|_| RefusalReason::NotReady)?;
         Ok(Summary {
             request_id,
             object_id,
             fragment_count,
+            is_selected: selection.get_mask(object_id) != 0,
             expiry: WallTime::ZERO,
             links: Vec::new(),
             last_fragment: Vec::new(),

@@ -2,7 +2,7 @@
 
 use qlease_core::MonotonicTime;
 use qlease_core::exposure::ContactReport;
-use qlease_core::radio::Selection;
+use qlease_core::radio::{FragmentSize, Selection};
 use qlease_core::session::{
     HandshakeReply, Hello, SessionHeader, SessionReply, SessionRequest, Sync, SyncKind,
     decode_unverified_request,
@@ -19,7 +19,7 @@ use crate::{AddressPair, Outbox};
 
 impl Responder {
     /// Another sender at the robot's address could exhaust any rate limit for hellos. None is needed:
-    /// a cookie and a welcome together are smaller than a hello, and cost one hash.
+    /// a welcome is smaller than a hello, and costs one hash.
     pub(super) fn handle_hello(
         &mut self,
         now: MonotonicTime,
@@ -35,14 +35,12 @@ impl Responder {
             source: SourceKey::Address(destination.remote),
             request_id: hello.request_id,
             selection: Selection::All,
+            fragment_size: FragmentSize::Small,
         };
-        self.send_cookie(now, reply, true, outbox);
-        if let Some(welcome) = self
-            .status_table
-            .sessions
-            .open_session(now, &catalog.site, &hello)
-        {
-            reply.send_message(&welcome, outbox);
+        let cookie = self.cookie_key.create_cookie(now, destination.remote);
+        match (self.status_table.sessions).open_session(now, &catalog.site, &hello, cookie) {
+            Some(welcome) => reply.send_message(&welcome, outbox),
+            None => self.send_cookie(now, reply, true, outbox),
         }
         Ok(Outcome::Status)
     }
@@ -159,17 +157,24 @@ fn create_reply(
     header: SessionHeader,
     request: &SessionRequest,
 ) -> Reply {
-    let (request_id, selection) = match request {
-        SessionRequest::Object(request) => (request.request_id, request.selection),
+    let (request_id, selection, fragment_size) = match request {
+        SessionRequest::Object(request) => {
+            (request.request_id, request.selection, request.fragment_size)
+        }
         SessionRequest::Sync(Sync {
             lease: Some(lease), ..
-        }) => (lease.request_id, lease.selection),
-        _ => (header.session_id.to_request_id(), Selection::All),
+        }) => (lease.request_id, lease.selection, lease.fragment_size),
+        _ => (
+            header.session_id.to_request_id(),
+            Selection::All,
+            FragmentSize::Small,
+        ),
     };
     Reply {
         destination,
         source: SourceKey::Session(header.session_id, 0),
         request_id,
         selection,
+        fragment_size,
     }
 }

@@ -127,5 +127,5 @@ fn send_certificate(
     let (object_id, certificate) = catalog
         .find_time_certificate(nonce)
         .ok_or(RefusalReason::NotReady)?;
-    reply.send_object(object_id, &codec::encode(&certificate), outbox)
+    reply.send_inline_object(object_id, &codec::encode(&certificate), outbox)
 }

@@ -15,10 +15,11 @@ use nix::sys::socket::{
 use nix::sys::time::TimeSpec;
 use qlease_config::UdpConfig;
 use qlease_core::DatagramType;
-use qlease_core::radio::{DATAGRAM_SIZE_MAX, IP_TRAFFIC_CLASS};
+use qlease_core::radio::{DATAGRAM_SIZE_MAX, FragmentSize, IP_TRAFFIC_CLASS};
 use qlease_net::packet_info::{
     PacketInfo, allocate_control_buffer, find_local_ip, find_source, request_local_ips,
 };
+use smallvec::SmallVec;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::{AddressPair, Outbox};
@@ -32,7 +33,7 @@ const SOCKET_BUFFER_SIZE: usize = 8 << 20;
 const SOCKET_BUFFER_SIZE_MIN: usize = 4 << 20;
 
 /// The most datagrams in one segmented message, whose size must stay below 64 KiB.
-const SEGMENT_COUNT_MAX: usize = 54;
+const SEGMENT_COUNT_MAX: usize = 44;
 
 /// One byte more than a valid datagram, so that the decoder sees that a longer one is too long.
 const RECEIVE_BUFFER_SIZE: usize = DATAGRAM_SIZE_MAX + 1;
@@ -120,8 +121,8 @@ pub struct BatchSocket {
     received: Vec<(Option<AddressPair>, usize)>,
     /// When the last datagram of a full batch arrived.
     last_arrival_time: Option<SystemTime>,
-    /// For messages without and with a source address.
-    send_headers: [MultiHeaders<SockaddrStorage>; 2],
+    /// For messages without and with a source address, and then the same with a segment size.
+    send_headers: [MultiHeaders<SockaddrStorage>; 4],
     destinations: Vec<Option<SockaddrStorage>>,
 }
 
@@ -132,10 +133,14 @@ impl BatchSocket {
         let has_offload = config.segmentation_offload
             && setsockopt(&socket, sockopt::UdpGsoSegment, &(DATAGRAM_SIZE_MAX as i32)).is_ok();
         let is_ipv6 = socket.local_addr().is_ok_and(|address| address.is_ipv6());
-        let allocate_headers = |has_local_ip: bool| {
+        let allocate_headers = |index: usize| {
+            let source = (index & 1 == 1).then(|| allocate_control_buffer(is_ipv6));
+            let buffers = source
+                .into_iter()
+                .chain((index >= 2).then(|| cmsg_space!(u16)));
             MultiHeaders::preallocate(
                 batch_size,
-                has_local_ip.then(|| allocate_control_buffer(is_ipv6)),
+                buffers.reduce(|left, right| [left, right].concat()),
             )
         };
         Self {
@@ -148,7 +153,7 @@ impl BatchSocket {
             last_arrival_time: None,
             receive_buffers: vec![[0; RECEIVE_BUFFER_SIZE]; batch_size],
             received: Vec::with_capacity(batch_size),
-            send_headers: [false, true].map(allocate_headers),
+            send_headers: std::array::from_fn(allocate_headers),
             destinations: Vec::new(),
         }
     }
@@ -211,23 +216,33 @@ impl BatchSocket {
     pub fn send_all(&mut self, outbox: &mut Outbox) -> usize {
         let mut messages = Vec::with_capacity(self.destinations.capacity());
         messages.extend(outbox.iter_chunks(self.segment_count));
-        // The messages of one system call share their source address. The sort is stable.
-        messages.sort_by_key(|(destination, _)| destination.local_ip);
+        // The messages of one system call share their source address and their segment size. The sort is
+        // stable, and large fragments stay before their summary.
+        let get_group =
+            |(destination, size, _): &(AddressPair, FragmentSize, _)| (destination.local_ip, *size);
+        messages.sort_by_key(get_group);
         let error_count = messages
-            .chunk_by(|(left, _), (right, _)| left.local_ip == right.local_ip)
+            .chunk_by(|left, right| get_group(left) == get_group(right))
             .map(|group| self.send_group(group))
             .sum();
         outbox.clear();
         error_count
     }
 
-    /// Sends `messages`, at least one and all with the same local address, and counts the refused.
-    fn send_group(&mut self, messages: &[(AddressPair, &[u8])]) -> usize {
+    /// Sends `messages`, at least one and all with the same local address and size, and counts the refused.
+    fn send_group(&mut self, messages: &[(AddressPair, FragmentSize, &[u8])]) -> usize {
         let packet_info = messages[0].0.local_ip.map(PacketInfo::new);
         let source = packet_info.as_ref().map(PacketInfo::as_control_message);
+        let size = messages[0].1;
+        let segment_size = size.get_datagram_size() as u16;
+        let has_segment_size = size != FragmentSize::Small && self.segment_count > 1;
+        let segmentation =
+            has_segment_size.then_some(ControlMessage::UdpGsoSegments(&segment_size));
+        let controls: SmallVec<[_; 2]> = source.into_iter().chain(segmentation).collect();
+        let header_index = usize::from(source.is_some()) + 2 * usize::from(has_segment_size);
         self.destinations.clear();
         let mut slices = Vec::with_capacity(messages.len());
-        for (destination, bytes) in messages {
+        for (destination, _, bytes) in messages {
             self.destinations.push(Some(destination.remote.into()));
             slices.push([IoSlice::new(bytes)]);
         }
@@ -236,18 +251,22 @@ impl BatchSocket {
             let descriptor = self.socket.as_raw_fd();
             let result = sendmmsg(
                 descriptor,
-                &mut self.send_headers[usize::from(source.is_some())],
+                &mut self.send_headers[header_index],
                 &slices[index..],
                 &self.destinations[index..],
-                source.as_slice(),
+                &controls[..],
                 MsgFlags::MSG_DONTWAIT,
             );
             match result.map(Iterator::count) {
                 Ok(sent_count) => index += sent_count,
                 Err(error) => {
-                    let (destination, bytes) = messages[index];
-                    let is_sent =
-                        self.retry_without_offload(error, source, destination.remote, bytes);
+                    let (destination, _, bytes) = messages[index];
+                    let is_sent = self.retry_without_offload(
+                        error,
+                        source,
+                        destination.remote,
+                        (size, bytes),
+                    );
                     error_count += usize::from(!is_sent);
                     index += 1;
                 }
@@ -263,7 +282,7 @@ impl BatchSocket {
         error: Errno,
         source: Option<ControlMessage<'_>>,
         destination: SocketAddr,
-        bytes: &[u8],
+        (size, bytes): (FragmentSize, &[u8]),
     ) -> bool {
         let address = SockaddrStorage::from(destination);
         let mut controls = vec![ControlMessage::UdpGsoSegments(&0)];
@@ -280,7 +299,7 @@ impl BatchSocket {
         };
         self.segment_count > 1
             && matches!(error, Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE)
-            && bytes.chunks(DATAGRAM_SIZE_MAX).all(send_datagram)
+            && bytes.chunks(size.get_datagram_size()).all(send_datagram)
     }
 }
 
@@ -421,6 +440,36 @@ mod tests {
                 let sizes = [0; 2].map(|_| client.recv(&mut [0; RECEIVE_BUFFER_SIZE]).ok());
                 assert_eq!(sizes, [Some(DATAGRAM_SIZE_MAX), Some(1)], "{bind_address}");
             }
+        }
+    }
+
+    #[test]
+    fn large_fragments_arrive_whole_and_before_their_summary() {
+        for (ip, segmentation_offload) in [
+            (None, false),
+            (None, true),
+            (Some([127, 0, 0, 1].into()), true),
+        ] {
+            let config = UdpConfig {
+                segmentation_offload,
+                ..UdpConfig::default()
+            };
+            let (mut sender, _) = create_socket(&config);
+            let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+            receiver.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+            let destination = AddressPair {
+                remote: receiver.local_addr().unwrap(),
+                local_ip: ip,
+            };
+            let mut outbox = Outbox::default();
+            for (size, byte_count) in [(FragmentSize::Large, 3000), (FragmentSize::Small, 1300)] {
+                outbox.write_sized_burst(destination, size, |output| {
+                    output.resize(output.len() + byte_count, 0)
+                });
+            }
+            assert_eq!(sender.send_all(&mut outbox), 0);
+            let sizes = [(); 5].map(|()| receiver.recv(&mut [0; 2000]).unwrap());
+            assert_eq!(sizes, [1452, 1452, 96, 1200, 100]);
         }
     }
 

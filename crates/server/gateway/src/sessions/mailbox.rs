@@ -23,6 +23,10 @@ const AWAIT_DURATION: Duration = Duration::from_secs(1);
 const PRIMARY_LIFETIME: Duration = Duration::from_millis(2500);
 /// The datagrams of one sync arrive within this time.
 const SYNC_SPREAD_MAX: Duration = Duration::from_millis(100);
+/// A robot that is not heard for this long has missed a scheduled sync.
+const SILENCE_DURATION: Duration = Duration::from_millis(1050);
+/// The pushes of retransmitted requests that such a robot gets as usual. It may use another gateway.
+const UNANSWERED_PUSH_COUNT_MAX: u8 = 2;
 /// A mailbox with this many items leaves at once, which bounds them.
 const ITEM_COUNT_MAX: usize = 32;
 
@@ -103,7 +107,7 @@ pub(super) struct Mailbox {
     /// The version under which the robot can verify grants.
     site_version: SiteVersion,
     table_version: SiteVersion,
-    /// Waits for the reply to a scheduled sync.
+    /// Waits for the next reply.
     pub(super) table_request: Option<TableRequest>,
     spacing: Duration,
     /// The level of the robot's latest sync, and until when it applies.
@@ -129,12 +133,17 @@ pub(super) struct Mailbox {
     last_send_time: MonotonicTime,
     pacer: FramePacer,
     next_push_time: MonotonicTime,
+    /// The arrival of the robot's latest sync, direct or forwarded.
+    last_heard_time: MonotonicTime,
+    /// The pushes with a retransmitted request since then.
+    unanswered_push_count: u8,
 }
 
 impl Mailbox {
     /// Applies the fields of the robot's own `sync` that concern its deliveries.
     pub(super) fn record_sync(&mut self, now: MonotonicTime, sync: &Sync) {
         self.last_sync = Some((now, sync.timestamp));
+        (self.last_heard_time, self.unanswered_push_count) = (now, 0);
         self.table_version = sync.table_version;
         self.spacing = Duration::from_millis(sync.spacing_ms.into()).min(PUSH_DELAY_MAX);
         if std::mem::replace(&mut self.site_version, sync.site_version) != sync.site_version {
@@ -156,6 +165,7 @@ impl Mailbox {
 
     pub(super) fn record_primary(&mut self, now: MonotonicTime, origin: Origin) {
         self.primary = Some((origin, now + PRIMARY_LIFETIME));
+        (self.last_heard_time, self.unanswered_push_count) = (now, 0);
         if origin == Origin::Forwarded {
             self.backup_until = now + SYNC_PERIOD_MAX + KEY_PROOF_LIFETIME;
         }
@@ -509,6 +519,12 @@ impl Mailbox {
             // A robot that has just started can verify no proof before its first lease.
             _ if self.site_version == SiteVersion::default() => return,
             _ if self.sheds_at(now, Shedding::ExtraSyncs) => return,
+            // The robot is probably switched off. Otherwise its next retry gets the inbox.
+            _ if self.unanswered_push_count >= UNANSWERED_PUSH_COUNT_MAX
+                && self.last_heard_time + SILENCE_DURATION <= now =>
+            {
+                now.max(self.last_send_time + SYNC_PERIOD_MAX)
+            }
             Urgency::Spaced => now.max(self.next_push_time),
             Urgency::Held => now + PUSH_DELAY_MAX,
         };

@@ -35,6 +35,7 @@ use ml_kem::Encapsulate;
 use ml_kem::ml_kem_512::EncapsulationKey;
 use parking_lot::Mutex;
 use qlease_core::grant::compute_robot_key_hash;
+use qlease_core::radio::Cookie;
 use qlease_core::session::{
     HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Welcome,
 };
@@ -99,6 +100,7 @@ impl SessionTable {
         now: MonotonicTime,
         site: &Site,
         hello: &Hello,
+        cookie: Cookie,
     ) -> Option<HandshakeReply> {
         let grant = site.get_grant(&hello.robot)?;
         if grant.key_hash != compute_robot_key_hash(&*hello.public_key) {
@@ -110,6 +112,7 @@ impl SessionTable {
             let welcome = Welcome {
                 request_id: hello.request_id,
                 last_sequence: session.replay_filter.get_highest_sequence(),
+                cookie,
             };
             Some(HandshakeReply::Welcome {
                 welcome,

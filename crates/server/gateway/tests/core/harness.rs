@@ -315,6 +315,7 @@ impl Harness {
             epoch: self.cluster.bundle.epoch,
             query,
             selection,
+            fragment_size: Default::default(),
         }
     }
 

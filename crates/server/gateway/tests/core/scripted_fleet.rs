@@ -97,19 +97,18 @@ impl ScriptedFleet {
         };
         let (_, replies) = self.send_datagram(index, &hello.encode());
         assert!(replies.concat().len() < hello.encode().len());
-        let (
-            Ok(GatewayMessage::Cookie(reply)),
-            Ok(HandshakeReply::Welcome {
-                welcome,
-                ciphertext,
-                tag,
-            }),
-        ) = (
-            GatewayMessage::decode(&replies[0]),
-            HandshakeReply::decode(replies.get(1)?),
-        )
+        assert_eq!(replies.len(), 1);
+        let Ok(HandshakeReply::Welcome {
+            welcome,
+            ciphertext,
+            tag,
+        }) = HandshakeReply::decode(&replies[0])
         else {
-            panic!("expected a cookie and a welcome");
+            assert!(matches!(
+                GatewayMessage::decode(&replies[0]),
+                Ok(GatewayMessage::Cookie(_))
+            ));
+            return None;
         };
         let key = SessionKey::new(&private_key.decapsulate(&(*ciphertext).into()).into());
         assert!(key.verify_welcome(&welcome, &tag));
@@ -117,7 +116,7 @@ impl ScriptedFleet {
             session_id: key.get_id(),
             instance_id: 0,
             sequence: welcome.last_sequence,
-            cookie: reply.cookie,
+            cookie: welcome.cookie,
             destination: Default::default(),
         };
         Some((key, header))
@@ -220,7 +219,7 @@ impl ScriptedFleet {
 
     fn receive_datagrams(&mut self, outbox: &Outbox) -> Vec<Vec<u8>> {
         let mut others = Vec::new();
-        for (destination, datagram) in outbox.iter_chunks(1) {
+        for (destination, _, datagram) in outbox.iter_chunks(1) {
             let index = destination.remote.port();
             if index == FORWARDING_PORT {
                 self.forwarded.push(datagram.to_vec());
@@ -270,6 +269,7 @@ pub(crate) fn create_lease_request(robot: &TestRobot) -> LeaseRequest {
         attestations: robot.query.attestations.clone(),
         selection: Selection::All,
         contact_grants: Vec::new(),
+        fragment_size: Default::default(),
     }
 }
 

@@ -46,6 +46,13 @@ impl Storage {
         core: &Robot,
         previews: Option<&PreviewCache>,
     ) {
+        // The world does not know the version that the first table was stored with.
+        if self.grant_table.version.0 == 0
+            && let Some(table) = core.get_grant_table()
+            && table.get_root() == self.grant_table.get_root()
+        {
+            self.grant_table.version = table.version;
+        }
         if now < self.next_write_time {
             return;
         }
@@ -56,7 +63,7 @@ impl Storage {
             && self.table_timer.is_due(now)
         {
             self.grant_table = table.clone();
-            self.table_timer.record_write(now);
+            self.table_timer.record_write(now, table);
         }
     }
 }

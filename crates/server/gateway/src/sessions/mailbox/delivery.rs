@@ -97,7 +97,12 @@ impl Mailbox {
                 item => writer.write_item(&item),
             }
         }
+        let mut has_retransmission = false;
         for (peer, link) in self.links.iter_links() {
+            has_retransmission |= link.proof_state == ProofState::Urgent
+                && link
+                    .proof
+                    .is_some_and(|stored| stored.proof.kind == ProofKind::Retransmission);
             if has_proofs {
                 writer.write_proof(peer, link);
             }
@@ -107,6 +112,9 @@ impl Mailbox {
                 link.awaited_until = link.awaited_until.max(now + reply.late_pose_duration);
             }
         }
+        self.unanswered_push_count = self
+            .unanswered_push_count
+            .saturating_add(has_retransmission.into());
         for notice in &self.notices {
             writer.write_notice(notice.peer.clone(), notice.site_version);
         }
@@ -126,7 +134,7 @@ impl Mailbox {
             .iter()
             .for_each(|item| writer.write_item(item));
         // The table never costs a frame.
-        if let Some(request) = self.table_request.take_if(|_| reply.has_inbox)
+        if let Some(request) = self.table_request.take_if(|_| is_reply)
             && let Some(item) = catalog
                 .site
                 .create_table_item(request, writer.items.get_free_size())
