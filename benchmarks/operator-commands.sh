@@ -69,7 +69,14 @@ time_request() {
   done
 }
 robot_id=$(tail -n 1 robots.csv | cut -d , -f 1)
-for path in overview robots "robots?search=$robot_id" "robots/$robot_id" sites/site-0/zones decisions; do
+for path in overview robots "robots?search=$robot_id" "robots?labels=batch=7" "robots?status=revoked" "robots?mode=conservative" \
+  "robots?limit=1000&cursor=$robot_id" "robots/$robot_id" sites/site-0/zones decisions; do
   time_request "$path"
 done
+for action in revoke reinstate revoke; do
+  "$qlease" robot $action "$robot_id" --reason test --yes &>/dev/null
+  curl -sSf -o result.json -w "%{time_total} s: the search directly after a change\n" -H "Authorization: Bearer $(<token)" "$api_url/robots?search=$robot_id"
+  jq -e ".robots[0].status == if \"$action\" == \"revoke\" then \"revoked\" else \"active\" end" result.json >/dev/null
+done
+grep VmHWM "/proc/$console_pid/status"
 time_request operations --json '{"selector": {"site": "site-0"}, "change": {"action": "revoke"}}'

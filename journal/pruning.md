@@ -48,3 +48,14 @@ A restore forgets the pruning and stores its whole backup, because the new clust
 | `audit list` without a filter | It asked for every pruned sequence, 200 at a time. | It stops at the start. |
 | The daily backup | It continues the previous day's file, which a pruning at noon leaves behind. | It starts a new backup. |
 | A backup of the state | [Its signatures could be of an epoch that the verifier cannot authenticate](bugs/state-backup-of-earlier-epoch.md). | Refused |
+
+## Result
+
+`benchmarks/run storage /dev/shm --pruning-interval 100000`, one replica, one run on two loaded cores:
+
+| Decisions | Directory | Largest so far | Without pruning | Block of 500, median and p99 | Restart, median |
+|--:|--:|--:|--:|--:|--:|
+| 300,000 | 241 MB | 688 MB | 0.9 GB and more | 35 ms, 79 ms | 30 ms |
+| 3,000,000 | 550 MB | 712 MB | 9.1 GB | 55 ms, 310 ms | 39 ms |
+
+The two sizes differ by 114 bytes for each decision, against the 49 of the arithmetic. They include free pages and whatever awaited deletion at that instant. The peak is one interval's entries at 3 kB each, so it depends on the interval.

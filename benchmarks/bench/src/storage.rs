@@ -16,8 +16,8 @@ use qlease_fixtures::{
     create_site_enrolment,
 };
 use qlease_registry::{
-    Command, Decision, Genesis, MemoryRecords, Registry, RobotAction, RulesVersion,
-    compute_parent_digest,
+    ArchiveEnd, Command, ConfigurationChange, Decision, Genesis, MemoryRecords, Registry,
+    RobotAction, RulesVersion, Table, compute_parent_digest,
 };
 use qlease_replica::keys::MemoryKeyStore;
 use qlease_replica::message::{Payload, PeerMessage};
@@ -52,6 +52,9 @@ pub struct Arguments {
     /// Version 2 stores decision records in one tree by digest, as before an activation
     #[arg(long, default_value_t = RulesVersion::LATEST.into())]
     rules_version: u8,
+    /// Prune the whole log after each COUNT decisions
+    #[arg(long, value_name = "COUNT")]
+    pruning_interval: Option<u64>,
 }
 
 /// The measured replica, and the rest of its cluster.
@@ -62,6 +65,12 @@ struct Cluster {
     registry: Registry,
     parent_digest: Digest,
     rng: ChaCha8Rng,
+    pruning_interval: Option<u64>,
+    last_decision: Option<ArchiveEnd>,
+    /// Has the result of that decision, which a pruning looks up.
+    last_record: MemoryRecords,
+    /// The largest size of the directory after any block.
+    peak_bytes: u64,
 }
 
 pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
@@ -73,9 +82,10 @@ pub fn run_benchmark(arguments: &Arguments) -> Result<()> {
         cluster.commit_decisions(missing_count, BURST_BLOCK_DECISION_COUNT)?;
         cluster.commit_decisions(SEPARATOR_BLOCK_COUNT, 1)?;
         println!(
-            "after {} decisions, {} MB:",
+            "after {} decisions, {} MB, and at most {} MB so far:",
             cluster.registry.log_head().sequence,
-            measure_directory(cluster.directory.path())? / 1_000_000
+            measure_directory(cluster.directory.path())? / 1_000_000,
+            cluster.peak_bytes / 1_000_000
         );
         cluster.measure_decisions(arguments.decision_count, BURST_BLOCK_DECISION_COUNT)?;
         cluster.measure_decisions(arguments.single_decision_count, 1)?;
@@ -113,6 +123,10 @@ impl Cluster {
             registry: Registry::create(&genesis)?.0,
             parent_digest: genesis.compute_hash(),
             rng: ChaCha8Rng::seed_from_u64(1),
+            pruning_interval: arguments.pruning_interval,
+            last_decision: None,
+            last_record: MemoryRecords::default(),
+            peak_bytes: 0,
         };
         cluster.restart_replica()?;
         for (index, name) in (0..).zip(&site_names) {
@@ -126,12 +140,14 @@ impl Cluster {
     fn restart_replica(&mut self) -> Result<Duration> {
         self.replica = None;
         let (start, keys) = (Instant::now(), &self.keys);
-        let options = ReplicaOptions::new(
+        let mut options = ReplicaOptions::new(
             ReplicaId(0),
             keys.identity_keys[0].clone(),
             keys.bundle.clone(),
             self.rng.random(),
         );
+        // No peer reports its height, which in a healthy cluster ends this delay at once.
+        options.pruning_delay = Duration::ZERO;
         let storage = DiskStorage::open(self.directory.path())?;
         let key_store = MemoryKeyStore::new(keys.attestation_keys[0].clone());
         self.replica = Some(Replica::new(
@@ -183,10 +199,22 @@ impl Cluster {
                 };
                 create_robot_command(robot_id.as_str(), action)
             });
-            let commands = commands.collect();
-            self.commit_block(commands)
+            let mut commands = Vec::from_iter(commands);
+            commands.extend(self.plan_pruning());
+            let duration = self.commit_block(commands)?;
+            self.peak_bytes = (self.peak_bytes).max(measure_directory(self.directory.path())?);
+            Ok(duration)
         });
         blocks.collect()
+    }
+
+    fn plan_pruning(&self) -> Option<Command> {
+        let end = self.last_decision?;
+        let stored_count = end.head.sequence - self.registry.get_start_sequence();
+        (stored_count >= self.pruning_interval?).then(|| Command::Configure {
+            expected_version: self.registry.get_configuration().version,
+            change: ConfigurationChange::PruneLog(end),
+        })
     }
 
     /// Returns the time that the replica took to verify, execute and store the block.
@@ -229,15 +257,22 @@ impl Cluster {
             self.replica.as_mut().context("the replica is stopped")?,
             &mut self.registry,
         );
+        let (last_decision, last_record) = (&mut self.last_decision, &mut self.last_record);
         let duration = std::thread::scope(|scope| {
             scope.spawn(|| {
                 let mut executor = registry.begin_block(height);
                 for signed in &payload.decisions {
                     executor
-                        .apply_decision(signed, &MemoryRecords::default())
+                        .apply_decision(signed, last_record)
                         .expect("memory is readable");
                 }
-                executor.finish();
+                let mut effects = executor.finish();
+                *last_decision = effects.records.last().map(ArchiveEnd::from);
+                effects
+                    .changes
+                    .retain(|change| change.table == Table::Decisions);
+                *last_record = MemoryRecords::default();
+                last_record.apply_changes(effects.changes.pop());
             });
             let start = Instant::now();
             replica

@@ -81,6 +81,8 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
         ("GET", "decisions.csv?since=2020-01-31T14:00Z&until=8h", ""),
         ("GET", "decisions?cell=default&after=default:1,a:2", ""),
         ("GET", "events?after=0", ""),
+        ("GET", "audit/events?after=0&robot=a", ""),
+        ("GET", "robots?at=8h&search=a", ""),
         ("GET", "operations/0/robots", ""),
         (
             "POST",

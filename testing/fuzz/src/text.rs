@@ -42,6 +42,8 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
         | check_round_trip::<SignatureSuite>(text)
         | check_round_trip::<HostAddress>(text)
         | check_round_trip::<Labels>(text)
+        | check_round_trip::<qlease_client::audit_feed::AuditCursor>(text)
+        | text.parse::<qlease_client::PastTime>().is_ok()
         | serde_json::from_str::<qlease_agent::protocol::Request>(text).is_ok()
         | serde_json::from_str::<qlease_agent::protocol::Response>(text).is_ok()
         | text.parse::<Scenario>().is_ok()
@@ -64,6 +66,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
         ),
         "[::1]:7000",
         "vendor=acme",
+        "0123456789ab.12.0.1800000000_ba9876543210.1.3.0",
         "lease_duration_ms = 3000\nrenewal_interval_ms = 2000\n",
         &genesis.operators[0].public_key.to_string(),
         &toml::to_string(&genesis).expect("a genesis has a TOML form"),

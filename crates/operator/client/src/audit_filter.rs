@@ -9,7 +9,7 @@ use qlease_registry::LogFilter;
 use crate::InputError;
 use crate::input::clean_word;
 
-const MILLISECOND_US: u64 = 1000;
+pub(crate) const MILLISECOND_US: u64 = 1000;
 const DAY_US: u64 = 86_400_000_000;
 
 /// The text form of a [`LogFilter`]. A blank value is no condition.
@@ -69,7 +69,7 @@ fn parse_robot_id(text: &str) -> Result<RobotId, InputError> {
 
 /// Returns the first and last microsecond of the day or millisecond that `text` names. Output has
 /// milliseconds, so a time that is copied from it includes its decision.
-fn parse_period(text: &str, now: Timestamp) -> Option<(WallTime, WallTime)> {
+pub(crate) fn parse_period(text: &str, now: Timestamp) -> Option<(WallTime, WallTime)> {
     let (start, duration_us) = if let Ok(time) = text.parse::<Timestamp>() {
         (time, MILLISECOND_US)
     } else if let Ok(date) = Date::strptime("%Y-%m-%d", text) {

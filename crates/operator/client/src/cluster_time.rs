@@ -38,7 +38,7 @@ impl Client {
     }
 
     /// Returns the present on this machine's clock, or on the replicas' if they show that it is wrong.
-    pub(crate) async fn read_corrected_time(&self) -> WallTime {
+    pub async fn read_corrected_time(&self) -> WallTime {
         let start_time = read_wall_time();
         let cluster_time = self.read_cluster_time().await;
         let now = read_wall_time();

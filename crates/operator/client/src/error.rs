@@ -144,6 +144,16 @@ pub enum InputError {
     UnknownSite(String),
     #[error("zone {zone:?} does not exist in site {site:?}")]
     UnknownZone { site: String, zone: String },
+    #[error("cursor is {0:?}, expected the field `cursor` of an event")]
+    InvalidCursor(String),
+    #[error(
+        "the cursor's part {0} belongs to no selected cell's cluster; after a recovery, remove it to read that cell's whole log"
+    )]
+    ForeignCursor(String),
+    #[error("time {0} is in the future")]
+    FutureTime(String),
+    #[error("{0}")]
+    UncoveredTime(String),
     #[error("the configuration has no cell {0}")]
     UnknownCell(CellName),
     #[error("this concerns one cell; choose it with --cell: {}", join_items(.0, ", "))]

@@ -33,6 +33,7 @@ pub use self::plan::{FleetPlan, MissingCell};
 pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
+pub(crate) use self::reads::merge_robots;
 use crate::{Client, ClientError, ClientOptions, InputError, TimeoutDetails};
 
 /// How long the other cells have to answer, once one has answered the question. With it, a cut WAN

@@ -10,6 +10,7 @@
 
 mod ambiguous_list;
 pub mod archive;
+pub mod audit_feed;
 mod audit_filter;
 mod audit_search;
 mod baseline;
@@ -35,6 +36,7 @@ pub mod inventory;
 pub mod join;
 mod log;
 mod options;
+mod past_robots;
 mod pending;
 mod plan;
 mod plan_notes;
@@ -77,6 +79,7 @@ pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::parse_labels;
 pub use log::{DecisionState, DecisionStatus};
 pub use options::{ClientOptions, DEFAULT_TIMEOUT};
+pub use past_robots::{PastTime, list_past_robots};
 pub use pending::DecisionFailure;
 pub use plan_notes::{
     CorrectedId, RevocationSummary, StillRevokedRobot, UnappliedCause, UnappliedId,

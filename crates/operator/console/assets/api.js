@@ -105,8 +105,24 @@ export async function downloadFile(path, fileName) {
       `Nothing was saved, because the download ended early: ${readError ?? "a read from the replicas or the connection failed"}.`,
     );
   });
-  Object.assign(document.createElement("a"), { href: URL.createObjectURL(blob), download: fileName }).click();
+  saveFile(blob, fileName);
 }
+
+/** @type {(blob: Blob, fileName: string) => void} */
+export const saveFile = (blob, fileName) =>
+  Object.assign(document.createElement("a"), { href: URL.createObjectURL(blob), download: fileName }).click();
+
+/**
+ * Sends a POST request with `file` as its body.
+ * @template T
+ * @param {string} path
+ * @param {Blob} file
+ * @returns {Promise<T>}
+ */
+export const uploadFile = (path, file) =>
+  runWhileConsoleAnswers(async (signal) =>
+    (await sendRequest(path, { method: "POST", body: file, signal })).json().catch(throwConnectionError),
+  );
 
 /**
  * Aborts a request once the console stops answering others. A fixed timeout would end a large one on a slow link.

@@ -75,6 +75,7 @@ paths:
         - { name: status, in: query, schema: { $ref: "#/components/schemas/RobotStatus" } }
         - { name: mode, in: query, schema: { $ref: "#/components/schemas/Mode" } }
         - { name: conservative, in: query, description: The same as mode=conservative, schema: { type: boolean } }
+        - { name: at, in: query, description: "The robots as they were at this time, in the forms of since. It replays the log, must follow the last pruning, and excludes mode", schema: { type: string } }
         - { name: cursor, in: query, description: next_cursor of the previous page, schema: { type: string } }
         - $ref: "#/components/parameters/Limit"
       responses:
@@ -326,6 +327,39 @@ paths:
             A `cell` event has a cell's name and read_error when it stops or resumes answering.
           content: { text/event-stream: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Error" }
+  /audit/events:
+    get:
+      operationId: streamAuditEvents
+      summary: The JSON Lines of `qlease audit list --follow`, with one event for each robot and for refused requests
+      description: A shared console ends the stream after 30 s.
+      parameters:
+        - $ref: "#/components/parameters/Cell"
+        - $ref: "#/components/parameters/Robot"
+        - $ref: "#/components/parameters/Operator"
+        - $ref: "#/components/parameters/Reason"
+        - { name: after, in: query, description: "Start after the event with this cursor instead of now. 0 is the log's start. A cursor of another cluster gets 410", schema: { type: string } }
+      responses:
+        "200": { description: "Each line has a type (entry, refusal, gap or outage) and a cursor", content: { application/x-ndjson: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /audit/archive:
+    get:
+      operationId: downloadArchive
+      summary: One cell's decisions since the last pruning, as `qlease audit export` writes them. Needs an administrator.
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
+      responses:
+        "200": { description: The archive, content: { application/octet-stream: { schema: { type: string } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /audit/prune:
+    post:
+      operationId: pruneLog
+      summary: Drop the decisions that an archive holds from one cell's replicas. Needs an administrator.
+      parameters: [{ $ref: "#/components/parameters/Cell" }, { name: reason, in: query, schema: { type: string } }]
+      requestBody: { required: true, content: { application/octet-stream: { schema: { type: string } } } }
+      responses:
+        "200":
+          description: Without a proposal_file, the pruning is acknowledged.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Pruning" } } }
+        default: { $ref: "#/components/responses/Error" }
 
 components:
   securitySchemes:
@@ -369,7 +403,7 @@ components:
     Cell:
       type: object
       description: Its fields mean the same as those of Overview and Health
-      required: [name, cluster_id, role, can_add_trust, can_remove_trust, is_key_refused, is_key_privileged, decision_count, read_error, sites_time_ms, replica_count, ready_count, quorum_size, has_quorum, is_health_unknown, tolerable_failure_count, data_loss]
+      required: [name, cluster_id, role, can_add_trust, can_remove_trust, is_key_refused, is_key_privileged, decision_count, archived_decision_count, read_error, sites_time_ms, replica_count, ready_count, quorum_size, has_quorum, is_health_unknown, tolerable_failure_count, data_loss]
       properties:
         name: { type: [string, "null"], description: Null for a single cluster }
         cluster_id: { type: [string, "null"], description: Null if the cell's trust bundle cannot be read }
@@ -379,6 +413,7 @@ components:
         is_key_refused: { type: boolean }
         is_key_privileged: { type: boolean, description: The key of a shared console can add trust here. The console does not use that. }
         decision_count: { type: integer }
+        archived_decision_count: { type: integer, description: The first decisions. Only archives hold them. }
         read_error: { type: [string, "null"] }
         sites_time_ms: { type: [integer, "null"] }
         replica_count: { type: integer }
@@ -398,7 +433,7 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, ambiguous_ids, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unknown_event, unavailable] }
+        code: { enum: [invalid_request, invalid_token, missing_person, signer_changed, ambiguous_ids, outdated_preview, forbidden_origin, rejected, not_found, too_many_operations, unknown_event, pruned, unavailable] }
         message: { type: string }
         list: { $ref: "#/components/schemas/AmbiguousList" }
     AmbiguousList:
@@ -611,6 +646,14 @@ components:
         zones: { $ref: "#/components/schemas/Names" }
         labels: { $ref: "#/components/schemas/Labels" }
         key_hash: { type: [string, "null"] }
+    Pruning:
+      type: object
+      required: [decision_count, unsigned_decision_count, digest, proposal_file]
+      properties:
+        decision_count: { type: integer, description: 0 if the archive's decisions are already pruned }
+        unsigned_decision_count: { type: integer, description: The decisions whose operators' signatures the archive lacks }
+        digest: { type: [string, "null"] }
+        proposal_file: { type: [string, "null"], description: "If further administrators must approve, the file for `qlease decision approve`, in hexadecimal" }
     RobotPage:
       type: object
       required: [robots, next_cursor, position, unknown_mode_count]
@@ -622,7 +665,7 @@ components:
         unknown_mode_count: { type: integer, description: The robots that are left out only because their mode is unknown }
         position:
           type: [object, "null"]
-          description: From the latest poll. previous_cursor is null if the previous page is the first.
+          description: From the console's copy. previous_cursor is null if the previous page is the first.
           required: [offset, total_count, previous_cursor]
           properties: { offset: { type: integer }, total_count: { type: integer }, previous_cursor: { type: [string, "null"] } }
         robots:
@@ -668,6 +711,7 @@ components:
       type: object
       required: [robot, mode, report, findings, history]
       properties:
+        archived_sequence: { type: integer, description: The history omits the decisions up to this one. Only archives hold them. }
         unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that did not answer and may have a robot with the same ID }
         report: { $ref: "#/components/schemas/StatusReport" }
         robot: { $ref: "#/components/schemas/Robot" }

@@ -27,7 +27,7 @@ export function parsePeriod({ since, until }) {
  * @param {string} name
  * @param {string} time In RFC 3339 form. The input shows it in the browser's zone.
  */
-function createTimeInput(name, time) {
+export function createTimeInput(name, time) {
   const date = new Date(time);
   const minuteCount = Math.floor(date.getTime() / MINUTE_MS) - date.getTimezoneOffset();
   return createElement("input", { name, type: "datetime-local", valueAsNumber: minuteCount * MINUTE_MS });

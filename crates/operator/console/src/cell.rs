@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_client::{Client, ClientError, DiskForecast};
+use qlease_client::{Client, ClientError, DiskForecast, PastTime};
 use qlease_config::CellName;
-use tokio::sync::watch;
+use qlease_core::WallTime;
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::JoinSet;
 
 use crate::api::PositionCache;
@@ -14,6 +15,8 @@ use crate::monitor::{Monitor, POLL_INTERVAL, Snapshot, poll_disks, poll_feed_war
 use crate::registry_cache::{RegistryCache, follow_registry};
 
 pub(crate) const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
+/// A block's time can be a few seconds old when it commits, so a more recent state can still change.
+const SETTLED_AGE_MIN: Duration = Duration::from_secs(10);
 
 /// A single cluster is one cell without a name.
 pub(crate) struct Cell {
@@ -22,6 +25,9 @@ pub(crate) struct Cell {
     pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
     pub(crate) positions: PositionCache,
+    refresh_request: Arc<Notify>,
+    /// The last past state that was read, for the further pages of its listing.
+    past_registry: Mutex<Option<(WallTime, RegistryCache)>>,
     snapshots: watch::Receiver<Arc<Snapshot>>,
     _tasks: JoinSet<()>,
 }
@@ -32,7 +38,12 @@ impl Cell {
         let mut tasks = JoinSet::new();
         tasks.spawn(prefetch_role(client.clone()));
         let (registry_sender, mut registry) = watch::channel(RegistryCache::default());
-        tasks.spawn(follow_registry(client.clone(), registry_sender));
+        let refresh_request = Arc::new(Notify::new());
+        tasks.spawn(follow_registry(
+            client.clone(),
+            registry_sender,
+            refresh_request.clone(),
+        ));
         // After a timeout, the sites are unknown until the first read ends.
         let _ = tokio::time::timeout(POLL_INTERVAL, registry.changed()).await;
         let mut monitor = Monitor::new(&client, registry.clone());
@@ -49,6 +60,8 @@ impl Cell {
             disks,
             feed_warnings,
             positions: PositionCache::default(),
+            refresh_request,
+            past_registry: Mutex::default(),
             snapshots,
             _tasks: tasks,
         })
@@ -73,6 +86,41 @@ impl Cell {
             true => self.client.with_timeout(OUTAGE_READ_TIMEOUT),
             false => self.client.clone(),
         }
+    }
+
+    /// Returns a copy of the registry that reflects the decision with `sequence`.
+    pub(crate) async fn wait_for_registry(&self, sequence: u64) -> RegistryCache {
+        let mut registry = self.registry.clone();
+        while registry.borrow_and_update().sequence < Some(sequence) {
+            self.refresh_request.notify_one();
+            registry
+                .changed()
+                .await
+                .expect("the cell owns the sender's task");
+        }
+        registry.borrow().clone()
+    }
+
+    /// Replays the log up to `time`. That continues after its request has ended, so a repetition finds the result.
+    pub(crate) async fn read_past_registry(
+        self: Arc<Self>,
+        time: PastTime,
+    ) -> Result<RegistryCache, ClientError> {
+        let task = tokio::spawn(async move {
+            let now = qlease_clock::read_wall_time();
+            let (key, mut last) = (time.resolve_time(now).ok(), self.past_registry.lock().await);
+            if let Some((_, registry)) = last.as_ref().filter(|(other, _)| Some(*other) == key) {
+                return Ok(registry.clone());
+            }
+            let registry = RegistryCache::from_selection(
+                self.get_read_client().read_past_robots(&time).await?,
+            );
+            *last = key
+                .filter(|key| *key + SETTLED_AGE_MIN < now)
+                .map(|key| (key, registry.clone()));
+            Ok(registry)
+        });
+        task.await.expect("the replay does not panic")
     }
 
     /// Resolves once the latest refresh of the registry has failed.

@@ -5,6 +5,7 @@ use axum::extract::path::ErrorKind;
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use qlease_client::archive::ArchiveError;
 use qlease_client::join::JoinError;
 use qlease_client::{ClientError, InputError, add_cell_prefix};
 use qlease_config::{CellName, ConfigError};
@@ -84,9 +85,20 @@ pub(crate) enum ApiError {
     #[error("the address has an invalid parameter: {}", .0.body_text().trim_start_matches(QUERY_ERROR_PREFIX))]
     Query(#[from] QueryRejection),
     #[error(transparent)]
+    Archive(ArchiveError),
+    #[error(transparent)]
     Input(#[from] InputError),
     #[error(transparent)]
     Client(#[from] ClientError),
+}
+
+impl From<ArchiveError> for ApiError {
+    fn from(error: ArchiveError) -> Self {
+        match error {
+            ArchiveError::Client(error) => Self::Client(error),
+            error => Self::Archive(error),
+        }
+    }
 }
 
 impl IntoResponse for ApiError {
@@ -105,12 +117,25 @@ impl IntoResponse for ApiError {
             Self::MissingPerson => (StatusCode::UNAUTHORIZED, "missing_person"),
             Self::SignerChanged => (StatusCode::PRECONDITION_FAILED, "signer_changed"),
             Self::ReplacedPreview | Self::SignedPreview => (StatusCode::GONE, "outdated_preview"),
-            Self::UnknownEvent(_) => (StatusCode::GONE, "unknown_event"),
+            Self::Client(error)
+                if matches!(
+                    error.get_cause(),
+                    ClientError::DecisionPruned { .. } | ClientError::LogPruned(_)
+                ) =>
+            {
+                (StatusCode::GONE, "pruned")
+            }
+            Self::Archive(ArchiveError::Io(_)) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::UnknownEvent(_)
+            | Self::Client(ClientError::Input(InputError::ForeignCursor(_))) => {
+                (StatusCode::GONE, "unknown_event")
+            }
             Self::NotFound(_) => (StatusCode::NOT_FOUND, "not_found"),
             Self::MethodNotAllowed => (StatusCode::METHOD_NOT_ALLOWED, "invalid_request"),
             Self::TooManyOperations(_) => (StatusCode::TOO_MANY_REQUESTS, "too_many_operations"),
             Self::Body(rejection) => (rejection.status(), "invalid_request"),
             Self::InvalidRequest(_)
+            | Self::Archive(_)
             | Self::Path(_)
             | Self::Query(_)
             | Self::Input(_)

@@ -18,6 +18,7 @@ mod proxy;
 mod registry_cache;
 mod report_poller;
 mod report_tracker;
+mod robot_table;
 mod server;
 mod sessions;
 

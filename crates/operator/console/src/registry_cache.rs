@@ -6,24 +6,33 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_client::{Client, ClientError, SiteDirectory};
+use qlease_client::{Client, ClientError, Selection, SiteDirectory};
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::error::ApiError;
 use crate::monitor::{POLL_INTERVAL, read_time_ms};
+use crate::robot_table::RobotTable;
 
 const REFRESH_DELAY: Duration = Duration::from_millis(500);
 /// A refresh that succeeds only slowly, as after an import over a slow link, leaves an older copy.
 const CURRENT_AGE_MAX_MS: u64 = 5000;
-/// A copy that is more decisions behind is read anew.
-const DECISION_COUNT_MAX: u64 = 200;
+/// A copy that is more decisions behind is read anew, unless those have fewer bytes than its robots.
+const DECISION_COUNT_MAX: usize = 200;
+/// About this many robots' records have the size of a decision with its signature.
+const ROBOTS_PER_DECISION: usize = 25;
 
-type Members = BTreeMap<RobotId, Arc<RobotRecord>>;
-/// Retired and blocked IDs have no site, and neither have the records of a move between cells.
-type MemberTable = BTreeMap<Option<SiteId>, Members>;
+type Members = RobotTable<RobotRecord>;
+
+#[derive(Clone, Debug, Default)]
+struct MemberTable {
+    /// Retired and blocked IDs have no site, and neither have the records of a move between cells.
+    sites: BTreeMap<Option<SiteId>, Members>,
+    /// The key in `sites` of each robot.
+    site_ids: RobotTable<Option<SiteId>>,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RegistryCache {
@@ -37,17 +46,42 @@ pub(crate) struct RegistryCache {
     members: Arc<MemberTable>,
     /// The content reflects at least the decisions up to this audit log sequence.
     pub(crate) sequence: Option<u64>,
+    /// The sequence before the audit log's first entry.
+    pub(crate) start_sequence: u64,
 }
 
 impl RegistryCache {
-    /// Returns the active and revoked robots of a site.
-    pub(crate) fn get_members(&self, site_id: SiteId) -> &Members {
-        static NO_MEMBERS: Members = BTreeMap::new();
-        self.members.get(&Some(site_id)).unwrap_or(&NO_MEMBERS)
+    /// Creates the copy of a past state.
+    pub(crate) fn from_selection(Selection { sites, robots }: Selection) -> Self {
+        let mut members = MemberTable::default();
+        members.set_records(robots);
+        Self {
+            time_ms: Some(read_time_ms()),
+            site_directory: sites.into(),
+            members: members.into(),
+            ..Self::default()
+        }
     }
 
-    pub(crate) fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &Arc<RobotRecord>)> {
-        self.members.values().flatten()
+    /// Returns the active and revoked robots of a site.
+    pub(crate) fn get_members(&self, site_id: SiteId) -> &Members {
+        static NO_MEMBERS: Members = RobotTable::new();
+        self.members
+            .sites
+            .get(&Some(site_id))
+            .unwrap_or(&NO_MEMBERS)
+    }
+
+    /// Iterates over the members of each site, and over the robots without one.
+    pub(crate) fn iter_tables(&self) -> impl Iterator<Item = (Option<SiteId>, &Members)> {
+        self.members
+            .sites
+            .iter()
+            .map(|(site_id, members)| (*site_id, members))
+    }
+
+    pub(crate) fn iter_robots(&self) -> impl Iterator<Item = (&RobotId, &RobotRecord)> {
+        self.members.sites.values().flat_map(Members::iter)
     }
 
     /// Says why the copy is missing or out of date, if it is.
@@ -67,8 +101,11 @@ impl RegistryCache {
 
     /// Returns whether the cell has a record of `id` that is not only that of a move.
     pub(crate) fn owns_id(&self, id: &RobotId) -> bool {
-        let mut records = self.members.values().filter_map(|members| members.get(id));
-        records.any(|record| !record.status.is_of_transfer())
+        let MemberTable { sites, site_ids } = &*self.members;
+        site_ids.get(id).is_some_and(|site_id| {
+            site_id.is_some()
+                || (sites[&None].get(id)).is_some_and(|record| !record.status.is_of_transfer())
+        })
     }
 
     /// Changes nothing if it fails.
@@ -79,27 +116,28 @@ impl RegistryCache {
             .get_replicated_log_head()
             .await?;
         if self.sequence != Some(head.sequence) {
-            let (sites, gateway_directory) =
-                tokio::try_join!(client.list_sites(), client.get_gateway_directory())?;
+            let (sites, gateway_directory, start_sequence) = tokio::try_join!(
+                client.list_sites(),
+                client.get_gateway_directory(),
+                client.get_start_sequence()
+            )?;
             let (mut members, records) = match self.list_changed_ids(client, head.sequence).await {
                 Some(ids) => {
                     let records = client.get_robots(&ids).await?;
-                    let mut members = MemberTable::clone(&self.members);
-                    for robots in members.values_mut() {
-                        robots.retain(|id, _| ids.binary_search(id).is_err());
-                    }
+                    let members = MemberTable::clone(&self.members);
                     let records = records.into_iter().map(Option::unwrap_or_default);
                     (members, ids.into_iter().zip(records).collect())
                 }
                 None => (
-                    MemberTable::new(),
+                    MemberTable::default(),
                     client.list_robots(&RobotFilter::default()).await?,
                 ),
             };
-            add_members(&mut members, records);
+            members.set_records(records);
             self.site_directory = client.create_site_directory(sites.clone()).into();
             (self.sites, self.members) = (sites.into(), members.into());
-            self.gateway_directory = gateway_directory.into();
+            (self.gateway_directory, self.start_sequence) =
+                (gateway_directory.into(), start_sequence);
         }
         (self.sequence, self.time_ms) = (Some(head.sequence), Some(time_ms));
         Ok(())
@@ -108,7 +146,15 @@ impl RegistryCache {
     /// Returns a sorted superset of the robots that changed, or `None` if all must be read.
     async fn list_changed_ids(&self, client: &Client, head_sequence: u64) -> Option<Vec<RobotId>> {
         let sequence = self.sequence?;
-        if head_sequence.checked_sub(sequence)? > DECISION_COUNT_MAX {
+        let robot_count: usize = self
+            .members
+            .site_ids
+            .get_chunks()
+            .iter()
+            .map(|chunk| chunk.len())
+            .sum();
+        let count_max = DECISION_COUNT_MAX.max(robot_count / ROBOTS_PER_DECISION);
+        if head_sequence.checked_sub(sequence)? > count_max as u64 {
             return None;
         }
         let decisions = client
@@ -124,29 +170,55 @@ impl RegistryCache {
     }
 }
 
-/// Refreshes the cache in `sender` until the future is dropped.
-pub(crate) async fn follow_registry(client: Client, sender: watch::Sender<RegistryCache>) {
+/// Refreshes the cache in `sender` until the future is dropped. After `refresh_request`, it does so at once.
+pub(crate) async fn follow_registry(
+    client: Client,
+    sender: watch::Sender<RegistryCache>,
+    refresh_request: Arc<Notify>,
+) {
     let mut cache = RegistryCache::default();
     loop {
         let result = cache.refresh_content(&client).await;
         cache.read_error = result.err().map(|error| error.to_string());
         sender.send_replace(cache.clone());
-        tokio::time::sleep(REFRESH_DELAY).await;
+        _ = tokio::time::timeout(REFRESH_DELAY, refresh_request.notified()).await;
     }
 }
 
-fn add_members(members: &mut MemberTable, records: Vec<(RobotId, RobotRecord)>) {
-    for (id, record) in records {
-        // The target of a decision may be a site or an unknown ID, which has no record.
-        if record.version > 0 {
-            members
-                .entry(
-                    record
-                        .get_site_id()
-                        .filter(|_| !record.status.is_of_transfer()),
-                )
+impl MemberTable {
+    /// `records` are in ID order.
+    fn set_records(&mut self, records: Vec<(RobotId, RobotRecord)>) {
+        let (mut site_changes, mut site_ids) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (id, record) in records {
+            // The target of a decision may be a site or an unknown ID, which has no record.
+            let site_id = (record.version > 0).then(|| {
+                record
+                    .get_site_id()
+                    .filter(|_| !record.status.is_of_transfer())
+            });
+            let previous_id = self.site_ids.get(&id).copied();
+            if previous_id != site_id {
+                site_ids.push((id.clone(), site_id));
+                if let Some(previous_id) = previous_id {
+                    site_changes
+                        .entry(previous_id)
+                        .or_default()
+                        .push((id.clone(), None));
+                }
+            }
+            if let Some(site_id) = site_id {
+                site_changes
+                    .entry(site_id)
+                    .or_default()
+                    .push((id, Some(record)));
+            }
+        }
+        self.site_ids.apply_changes(site_ids);
+        for (site_id, changes) in site_changes {
+            self.sites
+                .entry(site_id)
                 .or_default()
-                .insert(id, record.into());
+                .apply_changes(changes);
         }
     }
 }

@@ -91,6 +91,9 @@ impl Labels {
     /// Does [`Self::is_subset`] without regard to letter case.
     pub fn is_subset_ignoring_case(&self, other: &Self) -> bool {
         self.is_subset_by(other, |left, right| {
+            if left.is_ascii() && right.is_ascii() {
+                return left.eq_ignore_ascii_case(right);
+            }
             let [left, right] = [left, right].map(|text| text.chars().flat_map(char::to_lowercase));
             left.eq(right)
         })

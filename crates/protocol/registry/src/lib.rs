@@ -36,6 +36,7 @@ mod pruning;
 mod query;
 mod receipt;
 mod records;
+mod refusal;
 mod registry;
 mod removal_guard;
 mod restore;
@@ -94,6 +95,7 @@ pub use records::{
     MemoryRecords, RecordChange, RecordSource, StorageError, StoredDecision, Table, encode_log_key,
     find_decision_record, find_log_entry, find_stored_decision,
 };
+pub use refusal::{REFUSAL_COUNT_MAX, Refusal, RefusalPage, RefusalRecord, RefusedDecision};
 pub use registry::Registry;
 pub use removal_guard::RemovalGuard;
 pub use restore::{Lineage, Restore, RestoreOptions, RestoreRecord};

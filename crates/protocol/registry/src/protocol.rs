@@ -91,6 +91,11 @@ pub enum Request {
     ),
     /// The response is `MoveDocument`. A gateway asks with its own key.
     GetMoveDocument(Digest),
+    /// The response is `Refusals`. Needs rules version 5.
+    GetRefusals {
+        /// The first second since 1970.
+        first_second: u64,
+    },
 }
 
 /// A message from a replica.
@@ -164,6 +169,8 @@ pub enum Response {
     MoveDocument(Option<Vec<u8>>),
     /// Replaces `Committed` and `Receipt` for a pruned decision. It has the sequence.
     Pruned(u64),
+    /// The requests that this replica has refused.
+    Refusals(crate::RefusalPage),
 }
 
 /// One replica's unverified measurement of its file system.

@@ -51,6 +51,7 @@ define_metrics! {
     disk_available_bytes: Gauge = "Bytes that the replica can still write",
     disk_growth_bytes_per_day: Gauge = "Mean daily growth of the used bytes in the last week",
     decisions: Counter = "Decisions applied",
+    refused_requests: Counter = "Requests of unknown or removed keys, and those that are invalid or exceed a role",
     receipts: Counter = "Receipts signed",
     attestation_signatures: Counter = "Attestations signed, without chain extensions",
     time_signatures: Counter = "Time requests answered",

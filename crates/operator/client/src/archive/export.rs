@@ -123,7 +123,7 @@ impl Client {
     }
 
     /// Fails unless the log has `head`, or starts directly after it.
-    pub(super) async fn find_archive_end(&self, head: LogHead) -> Result<ArchiveEnd, ArchiveError> {
+    pub(crate) async fn find_archive_end(&self, head: LogHead) -> Result<ArchiveEnd, ArchiveError> {
         let end = match self.find_stored_decision(head.decision_digest).await? {
             Some(StoredDecision::Record(record)) => Some(ArchiveEnd::from(&record)),
             Some(StoredDecision::Pruned(_)) => self.get_lineage().await?.pruned,
@@ -141,7 +141,7 @@ impl Client {
         }
     }
 
-    async fn fetch_origin(&self) -> Result<LogOrigin, ClientError> {
+    pub(crate) async fn fetch_origin(&self) -> Result<LogOrigin, ClientError> {
         let Some(start) = self.get_lineage().await?.log_start else {
             return Ok(LogOrigin::Genesis(self.get_genesis().await?));
         };

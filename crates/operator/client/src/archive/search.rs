@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use qlease_config::CellName;
 use qlease_core::TrustBundle;
-use qlease_registry::{LogEntry, SearchRow};
+use qlease_registry::{LogEntry, LogOrigin, SearchRow};
 
+use super::reader::PartReader;
 use super::replay::{EntryVisitor, replay_archive};
 use super::{ArchiveError, PartError, VerifiedArchive};
 use crate::{AuditFilter, ClientError, DecisionSummary, SiteDirectory};
@@ -44,6 +45,12 @@ impl Archive {
         })?;
         let decisions = entries.iter().map(|entry| sites.describe_log_entry(entry));
         Ok((decisions.collect(), archive.registry.get_origin_sequence()))
+    }
+
+    /// Returns the state from which the archive replays. It is authentic only if [`Self::replay_entries`] succeeds.
+    pub(crate) fn read_origin(&self) -> Result<Option<LogOrigin>, PartError> {
+        let part = PartReader::open(&self.files[0]).map_err(|cause| PartError { index: 0, cause });
+        Ok(part?.origin)
     }
 
     /// Verifies the archive, and returns it with the names of its sites. What `visit_entry` has got is

@@ -199,7 +199,7 @@ impl Fleet {
 }
 
 /// Sorts the `robots` of several cells by ID, and omits the records of a move if a cell owns the ID.
-pub(super) fn merge_robots(robots: &mut Vec<RobotView>) {
+pub(crate) fn merge_robots(robots: &mut Vec<RobotView>) {
     let rank_robot = |robot: &RobotView| {
         (
             robot.status.is_of_transfer(),

@@ -239,6 +239,7 @@ fn describe_response(response: &Response) -> String {
         | Response::OperatorKeys(_)
         | Response::SiteGatewayKeys(_)
         | Response::DiskUsage(_)
+        | Response::Refusals(_)
         | Response::ZoneTable(_)
         | Response::SiteMap(_)
         | Response::StatePage(..)

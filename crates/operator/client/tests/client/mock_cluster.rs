@@ -247,6 +247,7 @@ impl ClusterState {
                     Err(cause) => Response::Unavailable(cause),
                 }
             }
+            (_, Request::GetRefusals { .. }) => Response::Refusals(RefusalPage::default()),
             (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (

@@ -26,6 +26,7 @@ import {
 import { createField, createForm, createNameInput, readValues } from "../form.js";
 import { createPageLinks } from "../paging.js";
 import { createPeriodFields, parsePeriod } from "../period.js";
+import { createPruningForms } from "../pruning.js";
 
 const PAGE_SIZE = 25;
 const RECENT_DECISION_COUNT = 5;
@@ -44,7 +45,7 @@ export function createAuditPage({ parameters: { cursors: cursorList, ...filter }
     title: "Audit log",
     loadControls: async () => createFilterForm(filter, await getOverview()),
     async loadContent() {
-      const { matches, decisionCount, alerts } = await loadMatches();
+      const { matches, decisionCount, archivedCount, alerts } = await loadMatches();
       const decisions = matches.slice(0, PAGE_SIZE);
       const lastSequences = new Map(decisions.map(({ cell, sequence }) => [cell, sequence]));
       const cursor = [...lastSequences].map(([cell, sequence]) => formatBound(cell, sequence)).join(" ");
@@ -53,8 +54,17 @@ export function createAuditPage({ parameters: { cursors: cursorList, ...filter }
         cursors.length > 0 ? formatRoute(cursors.slice(0, -1)) : null,
         matches.length > PAGE_SIZE ? formatRoute([...cursors, cursor]) : null,
       );
-      const emptyText = alerts.length > 0 ? "No decision is known to match." : "No decision matches.";
-      return [createElement("section", {}, ...alerts, createDecisionTable(decisions, emptyText), links)];
+      const emptyText =
+        alerts.length + archivedCount > 0 ? "No decision is known to match." : "No decision matches.";
+      const note =
+        archivedCount > 0
+          ? createNote(
+              `Only archives hold the first ${formatCount(archivedCount, "decision")}, so this page and its download omit them.`,
+            )
+          : "";
+      return [
+        createElement("section", {}, ...alerts, createDecisionTable(decisions, emptyText), note, links),
+      ];
     },
   };
 }
@@ -108,6 +118,7 @@ function createDecisionLoader(filter, limit) {
     const counts = [...answering, ...silent].map((cell) => Math.max(getSequence(cell), cell.decision_count));
     return {
       matches,
+      archivedCount: [...answering, ...silent].reduce((sum, cell) => sum + cell.archived_decision_count, 0),
       decisionCount: counts.reduce((sum, count) => sum + count),
       alerts: createCellWarnings("Decisions of these cells may be missing", silent.map(createDatedCellLink)),
     };
@@ -189,5 +200,11 @@ function createFilterForm(filter, overview) {
     createElement("button", { className: "secondary" }, "Download CSV"),
     downloadMatches,
   );
-  return createElement("section", { className: "stack" }, filterForm, downloadForm);
+  return createElement(
+    "section",
+    { className: "stack" },
+    filterForm,
+    downloadForm,
+    createPruningForms(overview),
+  );
 }

@@ -30,6 +30,7 @@ import {
 } from "../dom.js";
 import { createField, createForm, createSelect, createSelectorFields } from "../form.js";
 import { createPageLinks, formatRange } from "../paging.js";
+import { createTimeInput } from "../period.js";
 import { createPermissionNote, getPermissions } from "../permissions.js";
 import { MODE_NAMES } from "../plot.js";
 
@@ -70,9 +71,11 @@ export const createRobotListPage = ({ parameters }) => ({
       ...createSelectorFields(overview.sites, parameters),
       ...createCellFields(overview, parameters),
       createField("Mode", modeSelect),
+      createField("At a past time", createTimeInput("at", parameters.at)),
     ];
     const form = createForm(fields, createElement("button", {}, "Search"), (values) => {
-      location.hash = `/robots?${formatQuery(values)}`;
+      const at = values.at && new Date(values.at).toISOString();
+      location.hash = `/robots?${formatQuery({ ...values, at })}`;
     });
     return createElement("section", {}, form);
   },
@@ -80,7 +83,7 @@ export const createRobotListPage = ({ parameters }) => ({
     /** @type {Schemas["RobotPage"]} */
     const robotPage = await callApi(`/robots?${formatQuery(parameters)}`);
     const { robots, next_cursor: cursor, position, unknown_mode_count: unknownCount } = robotPage;
-    const clonedIds = new Set((await getOverview()).cloned_robots);
+    const clonedIds = new Set(parameters.at ? [] : (await getOverview()).cloned_robots);
     const silentCells = (robotPage.cells ?? []).filter((cell) => cell.read_error !== null);
     const table = createTable(
       robots,
@@ -92,7 +95,7 @@ export const createRobotListPage = ({ parameters }) => ({
             : createBadge(status);
           return clonedIds.has(id) ? createRow(badge, createBadge("cloned key", "error")) : badge;
         },
-        Mode: (robot) => createBadge(robot.mode),
+        ...(!parameters.at && { Mode: (robot) => createBadge(robot.mode) }),
       },
       unknownCount + silentCells.length > 0 ? "No robot is known to match." : "No robot matches.",
     );
@@ -117,7 +120,10 @@ export const createRobotListPage = ({ parameters }) => ({
       parameters.cursor && position ? formatRoute(position.previous_cursor) : null,
       cursor && formatRoute(cursor),
     );
-    return [createElement("section", {}, ...cellAlerts, alert, table, links)];
+    const timeAlert = parameters.at
+      ? createAlert("warning", "These are the robots as they were at ", createTime(parameters.at), ".")
+      : "";
+    return [createElement("section", {}, timeAlert, ...cellAlerts, alert, table, links)];
   },
 });
 
@@ -219,6 +225,9 @@ async function loadExplanation(id, cellName, advisor) {
     createSection(
       "History",
       historyTable,
+      explanation.archived_sequence
+        ? createNote(`Only archives hold the changes up to decision ${explanation.archived_sequence}.`)
+        : "",
       createRow(createButtonLink(`decisions?${formatQuery({ robot: id })}`, "Open in the audit log")),
     ),
   ];

@@ -25,7 +25,7 @@ use crate::error::ApiError;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A proxy checks a session only at the start of a request, so a shared console ends each stream.
-const SHARED_STREAM_DURATION: Duration = Duration::from_secs(30);
+pub(super) const SHARED_STREAM_DURATION: Duration = Duration::from_secs(30);
 /// Bounds the memory of a stream that resumes far behind.
 const BATCH_SIZE: u64 = 50;
 

@@ -131,7 +131,7 @@ pub(super) async fn list_positions(scope: Scope, Path(name): Path<String>) -> Ap
 
     let (mut groups, mut unmatched, mut unlocated_count) = (BTreeMap::new(), Vec::new(), 0);
     // The registry decides which robots exist and are revoked, so a gateway can invent neither.
-    for (id, member) in snapshot.registry.get_members(site.id) {
+    for (id, member) in snapshot.registry.get_members(site.id).iter() {
         let Some(position) = positions.robots.get(id) else {
             unlocated_count += 1;
             continue;

@@ -1,5 +1,6 @@
 //! The routes under `/api/v1`.
 
+mod audit;
 mod decisions;
 mod events;
 mod floor_plan;
@@ -99,6 +100,9 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/decisions", get(decisions::list_decisions))
         .route("/decisions/{digest}", get(decisions::get_decision))
         .route("/events", get(events::stream_events))
+        .route("/audit/events", get(audit::stream_events))
+        .route("/audit/archive", get(audit::download_archive))
+        .route("/audit/prune", post(audit::prune_log))
         .merge(join::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)

@@ -58,6 +58,8 @@ struct CellOverview {
     /// Whether a shared console's key can add trust here, which the console then refuses to do.
     is_key_privileged: bool,
     decision_count: u64,
+    /// The first decisions, which only archives hold.
+    archived_decision_count: u64,
     read_error: Option<String>,
     sites_time_ms: Option<u64>,
     replica_count: usize,
@@ -210,6 +212,7 @@ fn describe_cell(cell: &Cell, snapshot: &Snapshot, is_shared: bool) -> CellOverv
         is_key_refused,
         is_key_privileged: is_shared && role.is_some_and(Role::can_add_trust),
         decision_count: registry.sequence.unwrap_or(0),
+        archived_decision_count: registry.start_sequence,
         read_error,
         sites_time_ms: registry.time_ms,
         replica_count: health.replicas.len(),

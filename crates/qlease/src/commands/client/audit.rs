@@ -1,12 +1,15 @@
 //! `qlease audit`.
 
+mod follow;
 mod prune;
 
+use qlease_client::audit_feed::FeedStart;
 use qlease_client::inventory::write_audit_csv;
 use qlease_client::{
     AuditFilter, Client, ClientError, DecisionResult, DecisionSummary, add_cell_prefix,
 };
 
+use self::follow::FollowArguments;
 use self::prune::PruneArguments;
 use super::archive::{
     ArchiveArguments, ExportArguments, SourceArguments, export_archive, export_cells,
@@ -61,6 +64,8 @@ pub struct ListArguments {
     is_csv: bool,
     #[command(flatten)]
     source: SourceArguments,
+    #[command(flatten)]
+    follow: FollowArguments,
 }
 
 pub async fn run_command(command: AuditCommand, session: &SessionArguments) -> anyhow::Result<()> {
@@ -145,6 +150,14 @@ async fn list_decisions(
         since: arguments.since.clone(),
         until: arguments.until.clone(),
     };
+    if arguments.follow.is_enabled {
+        let start =
+            (arguments.first_sequence).map_or(FeedStart::Newest(limit as u64), FeedStart::Sequence);
+        return (arguments
+            .follow
+            .print_events(start, &filter, &session.connect_fleet()?))
+        .await;
+    }
     let read_decisions = async |cell: &Client| {
         let mut search = (cell.search_decisions(&filter, first_sequence..=u64::MAX)).await?;
         let decisions = match arguments.is_csv {

@@ -22,6 +22,7 @@ use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
+use super::refusals::RefusalLog;
 use super::search_index::IndexedRecords;
 use super::state_export::StateExports;
 use crate::ReplicaError;
@@ -55,6 +56,7 @@ pub(super) struct RequestScope<'a> {
 pub(super) struct Clients {
     next_removed_author_at: MonotonicTime,
     pub(super) state_exports: StateExports,
+    pub(super) refusals: RefusalLog,
 }
 
 impl Clients {
@@ -142,6 +144,11 @@ impl Clients {
             Request::SignDepartures(departures) => Some(scope.sign_departures(&departures)),
             Request::GetSubscriptions => {
                 Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
+            }
+            Request::GetRefusals { first_second } => {
+                let page =
+                    (self.refusals).create_page(first_second, scope.context.read_second(now));
+                Some(Response::Refusals(page))
             }
             Request::GetDiskUsage => {
                 Some(Response::DiskUsage(scope.context.metrics.get_disk_usage()))

@@ -147,6 +147,11 @@ impl Context {
         self.handle_audit_damage(result)
     }
 
+    /// Returns the cluster's time in seconds since 1970.
+    pub(super) fn read_second(&self, now: MonotonicTime) -> u64 {
+        self.cluster_clock.get_time(now).as_micros() / 1_000_000
+    }
+
     pub(super) fn list_peer_ids(&self) -> impl Iterator<Item = ReplicaId> + use<> {
         let own_id = self.options.id;
         self.options

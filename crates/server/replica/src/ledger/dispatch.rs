@@ -1,7 +1,9 @@
 //! Routes each input of the ledger to the parts that it concerns.
 
 use qlease_core::{Digest, Height, MonotonicTime, ReplicaId};
-use qlease_registry::{Request, SignedDecision, VerifiedSignatures};
+use qlease_registry::{
+    Refusal, RefusedDecision, Rejection, Request, Response, SignedDecision, VerifiedSignatures,
+};
 
 use super::availability::send_holdings;
 use super::clients::{RequestOutcome, RequestScope};
@@ -58,6 +60,10 @@ impl Ledger {
         verified_signatures: Option<VerifiedSignatures>,
     ) -> Result<(), ReplicaError> {
         let bulk_arrival_count = self.mempool.get_bulk_arrival_count();
+        let decision = match &request {
+            Request::Submit(signed) => Some(RefusedDecision::from(signed)),
+            _ => None,
+        };
         let mut scope = RequestScope {
             context: &mut self.context,
             mempool: &mut self.mempool,
@@ -72,7 +78,12 @@ impl Ledger {
             .handle_request(&mut scope, now, requester, request)?
         {
             RequestOutcome::Handled => {}
-            RequestOutcome::Respond(response) => self.send_response_if_active(requester, *response),
+            RequestOutcome::Respond(response) => match *response {
+                Response::Rejected(rejection) => {
+                    self.refuse_request(now, requester, decision, rejection)
+                }
+                response => self.send_response_if_active(requester, response),
+            },
             RequestOutcome::ReportStatus => {
                 let event =
                     LedgerEvent::StatusRequested(requester, Box::new(self.create_status(now)));
@@ -83,6 +94,28 @@ impl Ledger {
             self.bulk.record_upload_progress(now);
         }
         Ok(())
+    }
+
+    /// Records and sends a `rejection`, unless the state may be stale (R6).
+    pub(super) fn refuse_request(
+        &mut self,
+        now: MonotonicTime,
+        requester: Requester,
+        decision: Option<RefusedDecision>,
+        rejection: Rejection,
+    ) {
+        if let (None, Some(registry)) = (self.find_inactivity(), self.phase.get_registry()) {
+            let caller = requester.client.key_hash;
+            let refusal = Refusal {
+                caller,
+                operator: (registry.find_operator(&caller)).map(|operator| operator.name.clone()),
+                decision,
+                rejection: rejection.clone(),
+            };
+            self.context.metrics.refused_requests.inc();
+            (self.clients.refusals).add_refusal(self.context.read_second(now), refusal);
+        }
+        self.send_response_if_active(requester, Response::Rejected(rejection));
     }
 
     fn handle_peer_message(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use qlease_consensus::CommittedBlock;
 use qlease_core::{Epoch, MonotonicTime, ReplicaId};
-use qlease_registry::{DecisionRecord, Response};
+use qlease_registry::DecisionRecord;
 
 use super::phase::{Log, Phase};
 use super::reconfiguration::CertifiedChange;
@@ -133,8 +133,9 @@ impl Ledger {
         log.voter.start_height(&log.state, commit_round);
         (self.reconfiguration).announce_next_keys(&mut self.context, &log.state.registry);
         log.decided = None;
-        for (requester, rejection) in self.mempool.revalidate_entries(&log.state.registry) {
-            self.send_response_if_active(requester, Response::Rejected(rejection));
+        for (requester, decision, rejection) in self.mempool.revalidate_entries(&log.state.registry)
+        {
+            self.refuse_request(now, requester, Some(decision), rejection);
         }
         self.publish_deadlines(now);
         self.broadcast_heartbeat(now);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use qlease_core::{Digest, GrantIndex, Height, MonotonicTime, ReplicaId, SiteId, SiteVersion};
 use qlease_registry::{
     BACKLOG_SIZE_MAX, DECISION_SIZE_MAX, DecisionDigest, DecisionRecord, KeyRegistration, Outcome,
-    Registry, Rejection, SignedDecision, VerifiedDecision, VerifiedSignatures,
+    RefusedDecision, Registry, Rejection, SignedDecision, VerifiedDecision, VerifiedSignatures,
 };
 
 use self::backlog::{BacklogEntry, BacklogWindow};
@@ -318,7 +318,7 @@ impl Mempool {
     pub(super) fn revalidate_entries(
         &mut self,
         registry: &Registry,
-    ) -> Vec<(Requester, Rejection)> {
+    ) -> Vec<(Requester, RefusedDecision, Rejection)> {
         self.key_registrations.retain(|_, pending| {
             registry
                 .check_key_registration(&pending.registration)
@@ -333,19 +333,19 @@ impl Mempool {
         let rejected: Vec<_> = decisions
             .filter_map(|pending| {
                 Some((
-                    pending.decision.get_digest(),
                     registry
                         .authorize_decision(pending.decision.get_signed())
                         .err()?,
+                    RefusedDecision::from(pending.decision.get_signed()),
                 ))
             })
             .collect();
         let mut failures = Vec::new();
-        for (digest, rejection) in rejected {
+        for (rejection, decision) in rejected {
             failures.extend(
-                self.remove_decision(&digest, None)
+                self.remove_decision(&decision.digest, None)
                     .into_iter()
-                    .map(|requester| (requester, rejection.clone())),
+                    .map(|requester| (requester, decision.clone(), rejection.clone())),
             );
         }
         failures

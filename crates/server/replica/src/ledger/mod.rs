@@ -45,6 +45,7 @@ mod pruner;
 mod reconfiguration;
 mod records;
 mod recovery;
+mod refusals;
 mod restored_storage;
 mod results;
 mod search_index;

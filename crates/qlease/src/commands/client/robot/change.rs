@@ -259,7 +259,10 @@ fn format_plan(plan: &FleetPlan, verb: &str, session: &FleetSession) -> String {
     let (robots, mut tables) = (&plan.preview.robots, Vec::new());
     if plan.preview.is_verified {
         let first_robots = &robots[..robots.len().min(LISTED_ITEM_COUNT_MAX)];
-        tables.push(format_robots(first_robots, session) + &format_remainder(robots.len()));
+        tables.push(
+            format_robots(first_robots, session.fleet.has_cell_names())
+                + &format_remainder(robots.len()),
+        );
     }
     if !plan.unverified_ids.is_empty() {
         let rows = plan.unverified_ids.iter().map(|id| [id.to_string()]);

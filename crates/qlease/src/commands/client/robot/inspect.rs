@@ -8,7 +8,7 @@ use qlease_config::{OutputKind, write_output_file};
 use qlease_core::RobotId;
 use serde_json::json;
 
-use crate::commands::client::fleet_session::FleetSession;
+use crate::commands::client::fleet_session::{FleetSession, format_cell_table};
 use crate::terminal::{escape_text, format_count, format_optional, format_table, write_output};
 
 const ROBOT_HEADER: [&str; 6] = ["ID", "STATUS", "VERSION", "SITE", "ZONES", "LABELS"];
@@ -40,7 +40,9 @@ struct ExplainOutput {
 
 pub async fn list_robots(selector: &Selector, session: &FleetSession) -> anyhow::Result<()> {
     let (robots, failures) = session.fleet.list_robots(selector).await?;
-    (session.output).print_result(&robots, || format_robots(&robots, session))?;
+    (session.output).print_result(&robots, || {
+        format_robots(&robots, session.fleet.has_cell_names())
+    })?;
     Ok(ClientError::check_failures(failures)?)
 }
 
@@ -103,12 +105,12 @@ pub async fn explain_robot(
     Ok(ClientError::check_failures(location.failures)?)
 }
 
-pub fn format_robots(robots: &[RobotView], session: &FleetSession) -> String {
+pub fn format_robots(robots: &[RobotView], has_cell_names: bool) -> String {
     let rows = robots
         .iter()
         .map(|robot| (robot.cell.clone(), format_robot(robot)));
     // `--ids-from` recognizes a row by its first three columns.
-    session.format_table(ROBOT_HEADER, 3, rows)
+    format_cell_table(has_cell_names, ROBOT_HEADER, 3, rows)
 }
 
 fn format_robot(robot: &RobotView) -> [String; 6] {
@@ -141,7 +143,7 @@ fn format_robot(robot: &RobotView) -> [String; 6] {
 fn format_explanation(explanation: &Explanation, session: &FleetSession) -> String {
     let mut sections = vec![format_robots(
         std::slice::from_ref(&explanation.robot),
-        session,
+        session.fleet.has_cell_names(),
     )];
     if explanation.findings.is_empty()
         && let Some(report) = explanation.report

@@ -6,6 +6,7 @@ mod enrol;
 mod import;
 mod inspect;
 mod join;
+mod past;
 mod selector;
 
 use std::path::PathBuf;
@@ -16,7 +17,7 @@ use super::session::SessionArguments;
 #[derive(clap::Subcommand)]
 pub enum RobotCommand {
     /// List robots
-    List(SelectorArguments),
+    List(past::ListArguments),
     /// Show a robot's state and history, why it is slow or untrusted, and who was near it
     #[command(visible_alias = "show")]
     Explain(inspect::ExplainArguments),
@@ -43,6 +44,20 @@ pub async fn run_command(
     command: RobotCommand,
     session_arguments: &SessionArguments,
 ) -> anyhow::Result<()> {
+    if let RobotCommand::List(past::ListArguments {
+        time: Some(time),
+        source,
+        selector,
+    }) = command
+    {
+        return past::list_robots(
+            &time,
+            &selector.into_selector()?,
+            &source,
+            session_arguments,
+        )
+        .await;
+    }
     let session = &match &command {
         RobotCommand::Change(change) if change.removes_trust() => {
             session_arguments.connect_for_removals()?
@@ -50,8 +65,8 @@ pub async fn run_command(
         _ => session_arguments.connect_fleet()?,
     };
     match command {
-        RobotCommand::List(selector) => {
-            inspect::list_robots(&selector.into_selector()?, session).await
+        RobotCommand::List(arguments) => {
+            inspect::list_robots(&arguments.selector.into_selector()?, session).await
         }
         RobotCommand::Explain(arguments) => inspect::explain_robot(arguments, session).await,
         RobotCommand::Enrol(arguments) => enrol::enrol_robot(arguments, session).await,
