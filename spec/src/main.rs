@@ -9,6 +9,7 @@ mod holder;
 mod notice;
 mod robot;
 mod rules;
+mod switch;
 mod transfer;
 
 use std::fmt::Debug;
@@ -24,6 +25,7 @@ use crate::holder::HolderModel;
 use crate::notice::NoticeModel;
 use crate::robot::RobotModel;
 use crate::rules::{Configuration, MUTANTS, Rules};
+use crate::switch::SwitchModel;
 use crate::transfer::TransferModel;
 
 const SAFETY_PROPERTY: &str = "safety";
@@ -103,6 +105,7 @@ fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResul
         Configuration::Holder => check_model(HolderModel { rules }),
         Configuration::Notice => check_model(NoticeModel { rules }),
         Configuration::CarryOver => check_model(CarryOverModel { rules }),
+        Configuration::Switch => check_model(SwitchModel { rules }),
         Configuration::Transfer => check_model(TransferModel { rules }),
         _ => check_model(AuthorityModel {
             rules,

@@ -61,6 +61,11 @@ pub(crate) struct Rules {
     pub(crate) reads_until_stable: bool,
     pub(crate) revokes_only_named_move: bool,
     pub(crate) follows_rejections: bool,
+    pub(crate) checks_certificate_source: bool,
+    pub(crate) departs_after_last_grant: bool,
+    pub(crate) departs_after_arrival: bool,
+    pub(crate) stores_cell_before_use: bool,
+    pub(crate) keeps_last_departure: bool,
 }
 
 impl Default for Rules {
@@ -117,6 +122,11 @@ impl Default for Rules {
             reads_until_stable: true,
             revokes_only_named_move: true,
             follows_rejections: true,
+            checks_certificate_source: true,
+            departs_after_last_grant: true,
+            departs_after_arrival: true,
+            stores_cell_before_use: true,
+            keeps_last_departure: true,
         }
     }
 }
@@ -142,10 +152,12 @@ pub(crate) enum Configuration {
     CarryOver,
     /// Cells between which a robot moves while it is revoked.
     Transfer,
+    /// A robot that follows its moves between cells.
+    Switch,
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 10] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
@@ -155,6 +167,7 @@ impl Configuration {
         Self::Notice,
         Self::CarryOver,
         Self::Transfer,
+        Self::Switch,
     ];
 }
 
@@ -162,8 +175,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 47] = {
-    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures, Transfer};
+pub(crate) const MUTANTS: [Mutant; 52] = {
+    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures, Switch, Transfer};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -212,5 +225,10 @@ pub(crate) const MUTANTS: [Mutant; 47] = {
         ("one-read-of-each-cell", Transfer, |rules| rules.reads_until_stable = false),
         ("revocation-of-any-incoming", Transfer, |rules| rules.revokes_only_named_move = false),
         ("rejection-is-success", Transfer, |rules| rules.follows_rejections = false),
+        ("certificate-of-other-cell", Switch, |rules| rules.checks_certificate_source = false),
+        ("departure-before-last-grant", Switch, |rules| rules.departs_after_last_grant = false),
+        ("departure-before-arrival", Switch, |rules| rules.departs_after_arrival = false),
+        ("switch-before-storage", Switch, |rules| rules.stores_cell_before_use = false),
+        ("itinerary-of-first-departures", Switch, |rules| rules.keeps_last_departure = false),
     ]
 };
