@@ -5,13 +5,14 @@
 //! faults during a safety phase; tests inject chosen ones. [`Simulation::finish`] then repairs every
 //! fault, requires full recovery, and passes the history to `qlease-checker`.
 //!
-//! A [`ReplicaCluster`] runs only the replicas on the same event loop, and lets a test script every
+//! [`run_moves`] moves robots between two such simulations. A [`ReplicaCluster`] runs only the replicas on the same event loop, and lets a test script every
 //! message.
 
 mod adversary;
 mod event_loop;
 mod fault;
 mod machine;
+mod move_run;
 mod network;
 mod node;
 mod observer;
@@ -23,6 +24,7 @@ mod simulation;
 
 pub use adversary::Behaviour;
 pub use fault::Fault;
+pub use move_run::run_moves;
 pub use network::{AccessLink, Conditions};
 pub use node::Node;
 pub use process::disk::Disk;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::anyhow;
 use clap::Parser;
-use qlease_dst::{RunReport, run_seed};
+use qlease_dst::{RunReport, run_moves, run_seed};
 use rayon::prelude::*;
 use tracing::Level;
 
@@ -19,6 +19,9 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
+    /// Runs two cells, and moves robots between them.
+    #[arg(long = "cells")]
+    has_cells: bool,
     /// Prints faults, decisions and the cores' logs: info, debug or trace.
     #[arg(long, value_name = "LEVEL", conflicts_with = "count")]
     log: Option<Level>,
@@ -34,6 +37,10 @@ fn main() -> ExitCode {
             .with_ansi(false)
             .init();
     }
+    let run_seed = |seed| match arguments.has_cells {
+        true => run_moves(seed, qlease_core::Timing::default().get_revocation_bound()),
+        false => run_seed(seed),
+    };
     let seeds = (0..arguments.count)
         .into_par_iter()
         .map(|offset| arguments.seed.wrapping_add(offset.into()));
@@ -70,6 +77,7 @@ fn print_totals(reports: &[RunReport]) {
     print_sum("decision_count", |report| report.decision_count);
     print_sum("revocation_count", |report| report.revocation_count);
     print_sum("pruned_replay_count", |report| report.pruned_replay_count);
+    print_sum("move_count", |report| report.move_count);
     print_sum("epoch_change_count", |report| report.epoch_change_count);
     print_sum("suspension_count", |report| report.suspension_count);
     print_sum("lease_count", |report| report.lease_count);

@@ -18,7 +18,7 @@ use crate::{Behaviour, Conditions, Fault, Node, Operation, RunReport, Setup, Sim
 const SAFETY_STEP_COUNT: usize = 30;
 const HOUR_MS: i64 = 3_600_000;
 
-type FaultKind = fn(&mut Generator) -> Vec<Fault>;
+pub(crate) type FaultKind = fn(&mut Generator) -> Vec<Fault>;
 
 const FAULT_KINDS: [FaultKind; 10] = [
     Generator::sample_crash,
@@ -38,10 +38,7 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
     let mut generator = Generator::new(seed);
     tracing::info!(setup = ?generator.setup);
     let mut simulation = Simulation::start(generator.setup.clone())?;
-    let mut fault_kinds = FAULT_KINDS.to_vec();
-    fault_kinds.shuffle(&mut generator.rng);
-    fault_kinds.truncate(generator.rng.random_range(1..=FAULT_KINDS.len()));
-
+    let fault_kinds = generator.sample_fault_kinds();
     let pruning_probability = generator.choose_item(&[0.0, 0.3]);
 
     let mut faults = generator.sample_behaviour();
@@ -60,25 +57,21 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
         // A short wait puts the next fault in the middle of a consensus round.
         let wait_max_ms = generator.choose_item(&[40, 400]);
         simulation.run_for(generator.sample_duration(wait_max_ms))?;
-        match generator.rng.random_range(0..10) {
-            0..5 => faults = generator.choose_item(&fault_kinds)(&mut generator),
-            5..7 => faults = generator.create_repairs(),
-            _ => {}
-        }
+        faults = generator.sample_faults(&fault_kinds);
     }
     simulation.finish()
 }
 
-struct Generator {
+pub(crate) struct Generator {
     rng: ChaCha8Rng,
-    setup: Setup,
+    pub(crate) setup: Setup,
     /// The only replicas that may lose their disks or be replaced, so that five keep their votes.
     disk_loss_replicas: [u8; 2],
     killed_nodes: Vec<Node>,
 }
 
 impl Generator {
-    fn new(seed: u64) -> Self {
+    pub(crate) fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut replicas = Vec::from_iter(0..REPLICA_COUNT);
         replicas.shuffle(&mut rng);
@@ -104,6 +97,22 @@ impl Generator {
         }
     }
 
+    pub(crate) fn sample_fault_kinds(&mut self) -> Vec<FaultKind> {
+        let mut fault_kinds = FAULT_KINDS.to_vec();
+        fault_kinds.shuffle(&mut self.rng);
+        fault_kinds.truncate(self.rng.random_range(1..=FAULT_KINDS.len()));
+        fault_kinds
+    }
+
+    /// Returns faults of one of `fault_kinds`, repairs, or nothing.
+    pub(crate) fn sample_faults(&mut self, fault_kinds: &[FaultKind]) -> Vec<Fault> {
+        match self.rng.random_range(0..10) {
+            0..5 => self.choose_item(fault_kinds)(self),
+            5..7 => self.create_repairs(),
+            _ => Vec::new(),
+        }
+    }
+
     fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
         items[self.rng.random_range(0..items.len())].clone()
     }
@@ -124,7 +133,7 @@ impl Generator {
         }
     }
 
-    fn sample_operation(&mut self) -> Operation {
+    pub(crate) fn sample_operation(&mut self) -> Operation {
         let zones = vec![self.rng.random_range(0..ZONE_COUNT)];
         let action = match self.rng.random_range(0..100) {
             0..25 => Action::Revoke,
@@ -203,7 +212,7 @@ impl Generator {
         })]
     }
 
-    fn sample_behaviour(&mut self) -> Vec<Fault> {
+    pub(crate) fn sample_behaviour(&mut self) -> Vec<Fault> {
         use qlease_byzantine::Behaviour::*;
         vec![Fault::SetBehaviour(Behaviour {
             drop_probability: self.choose_item(&[0.0, 0.0, 0.3, 1.0]),

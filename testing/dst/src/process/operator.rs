@@ -34,6 +34,8 @@ pub enum Operation {
     EnrolFleet,
     /// Changes a robot. An action that adds trust expects the last acknowledged version.
     ChangeRobot(u8, Action),
+    /// Submits an entry for a robot, which the history has as this action.
+    ApplyEntry(u8, RobotAction, Action),
     /// Starts an epoch with new attestation keys.
     RotateKeys,
     /// Starts an epoch with new attestation keys of this suite.
@@ -136,7 +138,9 @@ impl OperatorProcess {
         }
         let command = self.create_command(&operation);
         let decision = self.create_decision(now, &self.key, self.decision_count, command);
-        if let Operation::ChangeRobot(robot, action) = operation {
+        if let Operation::ChangeRobot(robot, action) | Operation::ApplyEntry(robot, _, action) =
+            operation
+        {
             let record = checker::DecisionRecord {
                 decision_id: self.decision_count,
                 robot: robot.into(),
@@ -235,6 +239,10 @@ impl OperatorProcess {
                     robot_id: to_robot_id(*robot),
                     action: convert_action(action, version, self.find_site(*robot)),
                 }]);
+            }
+            Operation::ApplyEntry(robot, action, _) => {
+                let (robot_id, action) = (to_robot_id(*robot), action.clone());
+                return Command::ChangeRobots(vec![RobotChange { robot_id, action }]);
             }
             Operation::Replay(_) => unreachable!("a replay signs no command"),
             Operation::PruneLog => {

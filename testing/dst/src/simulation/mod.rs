@@ -91,6 +91,21 @@ impl Simulation {
         Ok(std::mem::take(&mut self.operator.last_outcomes))
     }
 
+    /// Submits the administrator's `command`, which the history omits.
+    pub(crate) fn submit_command(&mut self, command: Command) -> Result<()> {
+        (self.operator).submit_command(self.event_loop.now, Setup::get_operator_key(), command);
+        self.run_step(Node::Operator, Input::Timeout)
+    }
+
+    pub(crate) fn get_last_decision_id(&self) -> u64 {
+        self.operator.decision_count
+    }
+
+    /// Returns what the operator knows about its change of a robot.
+    pub(crate) fn get_outcome(&self, decision_id: u64) -> qlease_checker::Outcome {
+        self.operator.records[&decision_id].outcome
+    }
+
     /// Returns the number of submitted decisions that are not acknowledged.
     pub fn count_pending_decisions(&self) -> usize {
         self.operator.count_pending()

@@ -30,6 +30,8 @@ pub struct RunReport {
     pub revocation_count: u64,
     /// The pruned decisions that were submitted again.
     pub pruned_replay_count: u64,
+    /// The finished moves between cells.
+    pub move_count: u64,
     /// The completed changes of epoch.
     pub epoch_change_count: u64,
     /// The feed connections that gateways closed for exceeding a budget.
@@ -129,6 +131,7 @@ impl Simulation {
             decision_count: self.operator.decision_count,
             revocation_count: summary.revocation_count,
             pruned_replay_count: self.operator.pruned_replay_count,
+            move_count: 0,
             epoch_change_count: self.operator.bundle.epoch.0.into(),
             suspension_count: self.suspension_count,
             lease_count: history.lease_count,
@@ -138,7 +141,8 @@ impl Simulation {
         })
     }
 
-    fn run_liveness_phase(&mut self) -> Result<()> {
+    /// Repairs every fault except the Byzantine replicas.
+    pub(crate) fn repair_faults(&mut self) -> Result<()> {
         self.inject_fault(Fault::HealNetwork)?;
         self.inject_fault(Fault::SetVerificationTime(VERIFICATION_TIME))?;
         self.inject_fault(Fault::SetConditions(Conditions::default()))?;
@@ -158,6 +162,11 @@ impl Simulation {
             self.wait_until(Self::check_replicas)?;
             self.inject_fault(Fault::SetBehaviour(behaviour))?;
         }
+        Ok(())
+    }
+
+    fn run_liveness_phase(&mut self) -> Result<()> {
+        self.repair_faults()?;
         let robot = self.rng.random_range(0..ROBOT_COUNT);
         self.submit_operation(Operation::ChangeRobot(robot, Action::Revoke))?;
         self.wait_until_converged()?;
