@@ -63,6 +63,15 @@ class Agent(Process):
     def wait_for_lease(self, timeout_s: float = 60) -> None:
         wait_until(self.has_lease, f"{self.robot_id} has a lease", timeout_s)
 
+    def get_site(self) -> str | None:
+        """Returns the site in which the robot has a lease."""
+        status = self.get_status()
+        has_lease = status and status["motion"]["mode"] == "normal"
+        return str(status["setup"]["site"]) if has_lease else None
+
+    def wait_for_site(self, site: str) -> None:
+        wait_until(lambda: self.get_site() == site, f"{self.robot_id} has a lease in {site}", 90)
+
     def check_surroundings(
         self, neighbours: Sequence[str] = (), approaching: Sequence[str] = (), zone: str = "dock"
     ) -> dict[str, Any]:

@@ -179,6 +179,15 @@ class Cluster(Operator):
         self.submit_change("cluster replace-replica", index, "--public-key", key_file)
         return successor
 
+    def swap_replica(self, index: int) -> None:
+        """Replaces the replica `index` with one with new keys, and waits until it is ready."""
+        successor = self.replace_replica(index)
+        self.run_qlease("cluster export-bundle --out", successor.directory / "trust-bundle.toml")
+        update_config(successor.config_file, trust_bundle_file="trust-bundle.toml")
+        self.replicas[index].stop_process()
+        self.replicas[index] = successor
+        self.start_replicas()
+
     def create_site(self, site: str, zones: str = "dock,aisle") -> None:
         self.submit_change("site create", site, "--zone", zones)
 

@@ -6,12 +6,16 @@
 mod change;
 mod duplicates;
 mod import;
+mod itinerary;
 mod operator_removal;
 mod plan;
 mod proposal;
 mod reader;
 mod reads;
+mod registration;
+mod site_move;
 mod transfer;
+mod transfer_plan;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -34,6 +38,8 @@ pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
 pub(crate) use self::reads::merge_robots;
+pub use self::registration::Registration;
+pub use self::site_move::{SiteMove, SitePreparation};
 use crate::{Client, ClientError, ClientOptions, InputError, TimeoutDetails};
 
 /// How long the other cells have to answer, once one has answered the question. With it, a cut WAN

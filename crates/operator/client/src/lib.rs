@@ -72,7 +72,8 @@ pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use fleet::{
     CellFailure, CellResults, Duplicate, Fleet, FleetChange, FleetImport, FleetPlan, InCell,
-    MissingCell, OperatorRemoval, Proposal, RemovalError, RobotLocation, add_cell_prefix,
+    MissingCell, OperatorRemoval, Proposal, Registration, RemovalError, RobotLocation, SiteMove,
+    SitePreparation, add_cell_prefix,
 };
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};

@@ -17,6 +17,8 @@ pub enum DatagramType {
     LookUp = 0x10,
     /// A [`DiscoveryQuery::Join`](crate::discovery::DiscoveryQuery::Join).
     Join = 0x11,
+    /// A [`DiscoveryQuery::LookUpItinerary`](crate::discovery::DiscoveryQuery::LookUpItinerary).
+    LookUpItinerary = 0x12,
     /// A [`Hello`](crate::session::Hello). An incompatible change of sessions takes a new value.
     Hello = 0x31,
     /// Syncs that another gateway has received.
@@ -35,6 +37,8 @@ pub enum DatagramType {
     SessionReply = 0x45,
     /// A [`LookupResult`](crate::discovery::LookupResult).
     LookupResult = 0x50,
+    /// An [`ItineraryResult`](crate::discovery::ItineraryResult).
+    ItineraryResult = 0x51,
     /// A [`HandshakeReply::Welcome`](crate::session::HandshakeReply::Welcome).
     Welcome = 0x70,
     /// A [`HandshakeReply::UnknownSession`](crate::session::HandshakeReply::UnknownSession).

@@ -72,9 +72,20 @@ impl Itinerary {
 pub struct Departures {
     /// The hash of the target's bundle, as the source's administrators have registered it.
     pub target_bundle_hash: Digest,
-    /// Each robot with its version (R5) after the departure.
+    /// The robots.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, DEPARTURE_COUNT_MAX>")]
-    pub robots: Vec<(RobotId, u64)>,
+    pub robots: Vec<Departure>,
+}
+
+/// One robot's move, with the versions (R5) that order it among the robot's others.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Departure {
+    /// The robot.
+    pub robot_id: RobotId,
+    /// Its version at the source after the move. The robot accepts it only above its last grant's there.
+    pub version: u64,
+    /// Its version at the target before the move. The robot accepts only a later departure from there.
+    pub target_version: u64,
 }
 
 /// What a replica signs, with its identity key, about departures that it has committed.

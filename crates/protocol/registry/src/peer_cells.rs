@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::directory::{DIRECTORY_SIZE_MAX, GatewayDirectory};
-use qlease_core::itinerary::{DepartureStatement, Departures, HOP_COUNT_MAX};
+use qlease_core::itinerary::{Departure, DepartureStatement, Departures, HOP_COUNT_MAX};
 use qlease_core::{ClusterId, Digest, Epoch};
 
 use crate::gateway_directory::validate_addresses;
@@ -48,11 +48,21 @@ impl Registry {
         let mut cells = self.peer_cells.iter();
         let target = cells.find(|cell| cell.bundle_hash == departures.target_bundle_hash);
         let target = target.ok_or("target_bundle_hash is not that of a registered cell")?;
-        for (robot_id, version) in &departures.robots {
+        for Departure {
+            robot_id,
+            version,
+            target_version,
+        } in &departures.robots
+        {
             let details = self.get_robot_details(robot_id);
-            let peer = details.facts.transfer.map(|transfer| transfer.peer);
+            let peer =
+                (details.facts.transfer).map(|transfer| (transfer.peer, transfer.target_version));
             if (details.record.status, details.record.version, peer)
-                != (RobotStatus::Departed, *version, Some(target.cluster_id))
+                != (
+                    RobotStatus::Departed,
+                    *version,
+                    Some((target.cluster_id, *target_version)),
+                )
             {
                 return Err(format!(
                     "robot {robot_id} has not departed to cluster {} at version {version}",

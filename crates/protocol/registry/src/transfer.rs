@@ -26,6 +26,8 @@ pub struct Transfer {
     pub peer: ClusterId,
     /// The version of the source's record, which `Depart` expects.
     pub source_version: u64,
+    /// The version of the target's record before the move. The robot accepts only a later departure from there.
+    pub target_version: u64,
     /// The robot's key hash at its first move. It tells the robot from a duplicate of its ID.
     pub origin: Digest,
     /// The robot's key. It can return to a cell that it has left.

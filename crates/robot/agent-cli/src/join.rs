@@ -97,9 +97,13 @@ fn send_request(
         let key_hash = StateDirectory::read_key(&state_directory)?.get_key_hash();
         (token.secret).create_request(config.robot_id.clone(), key_hash)
     };
+    let marker_path = get_marker_path(&state_directory, token);
+    // A start script repeats the first token after a move. A new one names the cell to trust.
+    if !marker_path.exists() {
+        qlease_agent::forget_cell_move(&state_directory)?;
+    }
     write_toml(config_path, config, FileAccess::Public)?;
     // A used token's gateways are not copied again, so the marker comes last.
-    let marker_path = get_marker_path(&state_directory, token);
     File::create(&marker_path).with_context(|| marker_path.display().to_string())?;
     let config = AgentConfig::load(config_path)?;
     let state = block_on(send_join_request(&config, request))?;

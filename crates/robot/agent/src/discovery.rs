@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use qlease_core::directory::{GatewayDirectory, SIGNED_DIRECTORY_SIZE_MAX, SignedDirectory};
 use qlease_core::discovery::{
-    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, LookupResult,
+    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, ItineraryResult,
+    LookupResult,
 };
+use qlease_core::itinerary::compute_document_hash;
 use qlease_core::radio::{
     Cookie, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query, RefusalReason,
     Request, RobotMessage,
 };
-use qlease_core::{Epoch, SiteId, TrustBundle, codec};
+use qlease_core::{Digest, Epoch, RobotId, SiteId, TrustBundle, codec};
 use tokio::time::{Instant, timeout_at};
 
 use crate::request_socket::RequestSocket;
@@ -21,6 +23,8 @@ use crate::store::generate_integer;
 
 const ATTEMPT_COUNT: usize = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(300);
+/// The interval between requests for something that a gateway first fetches from its replicas.
+pub(crate) const FETCH_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const COOKIE_COUNT_MAX: usize = 256;
 const PARTIAL_DIRECTORY_COUNT_MAX: usize = 16;
 
@@ -74,6 +78,33 @@ impl DiscoveryClient {
         gateways: &[SocketAddr],
         query: &DiscoveryQuery,
     ) -> Vec<(SocketAddr, LookupResult)> {
+        self.send_query(gateways, query, |answer| match answer {
+            DiscoveryAnswer::Lookup(result) => Some(result),
+            DiscoveryAnswer::Itinerary(_) => None,
+        })
+        .await
+    }
+
+    /// Asks all `gateways` for the itinerary of `robot_id`, and returns the results that arrive.
+    pub(crate) async fn look_up_itinerary(
+        &mut self,
+        gateways: &[SocketAddr],
+        robot_id: &RobotId,
+    ) -> Vec<(SocketAddr, ItineraryResult)> {
+        let query = DiscoveryQuery::LookUpItinerary(robot_id.clone());
+        self.send_query(gateways, &query, |answer| match answer {
+            DiscoveryAnswer::Itinerary(result) => Some(result),
+            DiscoveryAnswer::Lookup(_) => None,
+        })
+        .await
+    }
+
+    async fn send_query<T>(
+        &mut self,
+        gateways: &[SocketAddr],
+        query: &DiscoveryQuery,
+        select_answer: fn(DiscoveryAnswer) -> Option<T>,
+    ) -> Vec<(SocketAddr, T)> {
         let encode_request = |request_id, cookie| {
             codec::encode(&DiscoveryRequest {
                 query: query.clone(),
@@ -82,15 +113,30 @@ impl DiscoveryClient {
             })
         };
         let decode_reply = |datagram: &[u8], _: &dyn Fn(u32) -> bool| {
-            let DiscoveryReply {
-                answer: DiscoveryAnswer::Lookup(result),
-                request_id,
-            } = codec::decode(datagram, datagram.len()).ok()?;
-            Some((request_id, result))
+            let reply: DiscoveryReply = codec::decode(datagram, datagram.len()).ok()?;
+            Some((reply.request_id, select_answer(reply.answer)?))
         };
         self.ports
             .query_gateways(gateways, encode_request, decode_reply)
             .await
+    }
+
+    /// Downloads the itinerary, or the document of one, that has `hash`. It retries until it is dropped,
+    /// because `gateway` may still be fetching it. Returns `None` for any other content.
+    pub(crate) async fn download_move_document(
+        &mut self,
+        gateway: SocketAddr,
+        hash: Digest,
+    ) -> Option<Vec<u8>> {
+        let query = Query::Document(DocumentQuery::MoveDocument(hash));
+        let (scope, mut download) = ((SiteId(0), Epoch(0)), Download::default());
+        loop {
+            let result = (self.ports).download_object(gateway, scope, query.clone(), &mut download);
+            match result.await {
+                Some(bytes) => return (compute_document_hash(&bytes) == hash).then_some(bytes),
+                None => tokio::time::sleep(FETCH_RETRY_INTERVAL).await,
+            }
+        }
     }
 
     /// Returns the directory of `gateway` if it arrives and a quorum of `bundle` has signed it.

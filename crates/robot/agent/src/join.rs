@@ -14,6 +14,7 @@ use qlease_core::join::{JoinRequest, JoinSecret};
 use qlease_core::{Digest, RobotId};
 use serde::{Deserialize, Serialize};
 
+use crate::cell_state::CurrentCell;
 use crate::discovery::DiscoveryClient;
 use crate::fixed_port::run_on_fixed_port;
 use crate::site_state::SiteState;
@@ -158,11 +159,13 @@ pub async fn send_join_request(config: &AgentConfig, request: JoinRequest) -> Jo
     state.add_lookup_results(&results, key_hash)
 }
 
-/// Returns the gateways of the robot's current site, if that is not the configured one.
+/// Returns the gateways of the robot's current site, if that or its cell is not the configured one.
 fn list_gateways_after_move(config: &AgentConfig) -> Option<Vec<HostAddress>> {
-    let cluster = read_trust_bundle(&config.trust_bundle_file).ok()?.cluster;
-    let current = SiteState::load(&config.state_directory, cluster).apply_to_config(config);
-    (current.site != config.site).then_some(current.gateways)
+    let installed = read_trust_bundle(&config.trust_bundle_file).ok()?;
+    let (cell, bundle) = CurrentCell::load(&config.state_directory, installed).ok()?;
+    let site_state = SiteState::load(&config.state_directory, bundle.cluster);
+    let current = site_state.apply_to_config(&cell.apply_to_config(config));
+    (current.site != config.site || cell.has_moved()).then_some(current.gateways)
 }
 
 /// Returns the stored request, unless it is absent or unreadable.

@@ -14,6 +14,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod cell_state;
 mod client;
 mod config;
 mod daemon;
@@ -21,6 +22,7 @@ mod detections;
 mod discovery;
 mod fixed_port;
 mod gateways;
+mod itinerary;
 mod join;
 mod multicast;
 mod probe;
@@ -33,6 +35,7 @@ mod store;
 mod surroundings;
 mod verifier;
 
+pub use cell_state::forget_cell_move;
 pub use client::{AgentClient, ClientError, Connection, EntryChallenge};
 pub use config::AgentConfig;
 #[doc(hidden)]

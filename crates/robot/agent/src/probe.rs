@@ -1,12 +1,13 @@
 //! Requests the robot's lease from each gateway, with the resolver and renewal code of the agent.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
-use qlease_core::{Digest, Lease};
+use qlease_core::{Digest, Lease, TrustBundle};
 use qlease_robot::udp::{FetchError, LeaseFetch};
 use qlease_robot::{ConservativeReason, RobotConfig};
 
@@ -78,7 +79,7 @@ pub async fn probe_gateways(
                     report.key_hash,
                     timeout.min(FIXED_PORT_TIMEOUT_MAX),
                 );
-                async { probe.result = fetch.await }
+                async { probe.result = fetch.await.map(|(lease, _)| lease) }
             }))
         };
         run_on_fixed_port(config, repeat_probes).await;
@@ -111,20 +112,20 @@ async fn probe_gateway(
             report.key_hash,
             timeout,
         );
-        create_probe(Some(address), fetch.await)
+        create_probe(Some(address), fetch.await.map(|(lease, _)| lease))
     });
     join_all(probes).await
 }
 
 /// Fetches a fresh lease for the key with the hash `actual`, through `socket` or else from a free port
-/// of `local_address`.
+/// of `local_address`. Returns it with the bundle of its epoch.
 pub(crate) async fn fetch_own_lease(
     config: RobotConfig,
     socket: Option<RequestSocket>,
     local_address: SocketAddr,
     actual: Digest,
     timeout: Duration,
-) -> Result<Lease, ProbeError> {
+) -> Result<(Lease, Arc<TrustBundle>), ProbeError> {
     let mut socket = match socket {
         Some(socket) => socket,
         None => RequestSocket::bind_free_port(local_address)
@@ -140,11 +141,12 @@ pub(crate) async fn fetch_own_lease(
             socket.send_datagram(&transmit.payload, transmit.destination);
         }
         if let Ok(result) = tokio::time::timeout(wait_duration, socket.receive_datagram()).await
-            && let Some((lease, _)) = fetch.handle_datagram(&result.map_err(FetchError::Socket)?)
+            && let Some((lease, bundle)) =
+                fetch.handle_datagram(&result.map_err(FetchError::Socket)?)
         {
             return match lease.grant.key_hash {
                 enrolled if enrolled != actual => Err(ProbeError::KeyMismatch { enrolled, actual }),
-                _ => Ok(lease),
+                _ => Ok((lease, bundle)),
             };
         }
     }

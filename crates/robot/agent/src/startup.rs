@@ -11,6 +11,7 @@ use qlease_config::{ConfigError, HostAddress, read_trust_bundle};
 use qlease_core::{Digest, SiteId, TrustBundle};
 use qlease_robot::{RobotConfig, RobotSettings};
 
+use crate::cell_state::CurrentCell;
 use crate::gateways::is_reachable;
 use crate::site_state::SiteState;
 use crate::{AgentConfig, AgentError, StateDirectory};
@@ -20,8 +21,9 @@ use crate::{AgentConfig, AgentError, StateDirectory};
 pub struct StartupReport {
     /// The hash of the robot's key.
     pub key_hash: Digest,
-    /// The newer of the installed and the stored trust bundle (R11).
+    /// The newest known trust bundle (R11) of the installed cluster, or of the cell to which the robot has moved.
     pub trust_bundle: Arc<TrustBundle>,
+    pub(crate) cell: CurrentCell,
     /// Why the state directory cannot be written. The agent then runs without storing anything.
     pub storage_error: Option<ConfigError>,
 }
@@ -41,7 +43,8 @@ impl StartupReport {
 
     /// Returns `config` with the site and gateways to which the agent has followed the robot.
     pub fn apply_stored_changes(&self, config: &AgentConfig) -> AgentConfig {
-        SiteState::load(&config.state_directory, self.trust_bundle.cluster).apply_to_config(config)
+        let site_state = SiteState::load(&config.state_directory, self.trust_bundle.cluster);
+        site_state.apply_to_config(&self.cell.apply_to_config(config))
     }
 }
 
@@ -80,9 +83,12 @@ pub fn check_startup(config: &AgentConfig) -> Result<StartupReport, AgentError> 
     }
     let installed_bundle = read_trust_bundle(&config.trust_bundle_file)?;
     let directory = &config.state_directory;
+    let key_hash = StateDirectory::read_key(directory)?.get_key_hash();
+    let (cell, bundle) = CurrentCell::load(directory, installed_bundle)?;
     let report = StartupReport {
-        key_hash: StateDirectory::read_key(directory)?.get_key_hash(),
-        trust_bundle: StateDirectory::select_trust_bundle(directory, installed_bundle)?.into(),
+        cell,
+        key_hash,
+        trust_bundle: StateDirectory::select_trust_bundle(directory, bundle)?.into(),
         storage_error: check_write_access(directory).err(),
     };
     check_socket_path(&config.socket_path).map_err(|cause| AgentError::UnixSocket {

@@ -242,7 +242,7 @@ pub(crate) fn generate_integer() -> u32 {
     getrandom::u32().expect("the operating system supplies random bytes")
 }
 
-fn allow_absent<T>(result: Result<T, ConfigError>) -> Result<Option<T>, ConfigError> {
+pub(crate) fn allow_absent<T>(result: Result<T, ConfigError>) -> Result<Option<T>, ConfigError> {
     match result {
         Err(error) if error.cause.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

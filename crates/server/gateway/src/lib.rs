@@ -18,6 +18,7 @@ mod discovery_budgets;
 mod fetch;
 mod forwarder;
 mod gateway;
+mod itinerary_cache;
 mod join_table;
 mod multicast;
 mod outbox;

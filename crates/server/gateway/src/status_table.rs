@@ -29,6 +29,7 @@ pub(crate) struct StatusTable {
 pub(crate) struct DiscoveryState {
     pub(crate) join_table: JoinTable,
     pub(crate) budgets: DiscoveryBudgets,
+    pub(crate) itineraries: crate::itinerary_cache::ItineraryCache,
 }
 
 impl StatusTable {

@@ -3,27 +3,22 @@
 //! Only `Receive` is planned. Each later step follows from the state of the two cells, so any operator
 //! of both sites can finish a move, and several can try at once.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::mem;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use futures::future::try_join_all;
 use qlease_config::{ConfigError, read_file};
-use qlease_core::signing_key::generate_random_bytes;
-use qlease_core::{ClusterId, Digest, RobotId, SiteId, ZoneSet, codec};
-use qlease_registry::limits::RECORDED_REVOCATION_COUNT_MAX;
+use qlease_core::itinerary::Departure;
+use qlease_core::{ClusterId, Digest, RobotId, codec};
 use qlease_registry::{
-    Arrival, EntryError, Labels, Outcome, RobotAction, RobotChange, RobotDetails, RobotFilter,
+    EntryError, Outcome, PeerCell, RobotAction, RobotChange, RobotDetails, RobotFilter,
     RobotStatus, SignedDecision, Transfer,
 };
 
-use super::{CellResults, Fleet, FleetPlan, Urgency, add_cell_prefix};
+use super::itinerary::DepartedRobot;
+use super::{CellFailure, CellResults, Fleet, add_cell_prefix};
 use crate::pending::remove_record;
-use crate::robot_details::DetailScope;
-use crate::{
-    ChangePlan, ChangeReport, ChangeState, Client, ClientError, EntryReport, EntryResult,
-    PlanOptions, RobotOperation, Selector, UnappliedCause,
-};
+use crate::{ChangeReport, ChangeState, Client, ClientError, EntryReport, EntryResult};
 
 /// A file with this extension names a cell that may have unfinished moves.
 const MARKER_EXTENSION: &str = "moving";
@@ -31,103 +26,6 @@ const MARKER_EXTENSION: &str = "moving";
 const ROUND_COUNT_MAX: usize = 6;
 
 impl Fleet {
-    /// Returns the only cell with `site`, if there are several cells.
-    pub(super) async fn find_transfer_target(
-        &self,
-        site: &str,
-    ) -> Result<Option<Client>, ClientError> {
-        if self.has_one_cell() {
-            return Ok(None);
-        }
-        let cells = self.select_all_cells().select_site(site).await?;
-        Ok(cells.get_only_cell().ok().cloned())
-    }
-
-    /// Plans a move to `site` of `target`, from whichever cell each robot is in.
-    pub(super) async fn plan_transfer(
-        &self,
-        selector: &Selector,
-        target: Client,
-        site: &str,
-        zones: &[String],
-    ) -> Result<FleetPlan, ClientError> {
-        let sites = target.get_site_directory().await?;
-        let site_id = sites.find_site(site)?.id;
-        let zones = sites.find_zones(site_id, zones)?;
-        // This selects the robots that the role can change, and binds them to their versions.
-        let selection = RobotOperation::UpdateLabels {
-            labels: Labels::default(),
-            remove: Vec::new(),
-        };
-        let plan = self.plan_in_answering_cells(
-            selector,
-            &selection,
-            PlanOptions::default(),
-            Urgency::Normal,
-        );
-        let mut plan = plan.await?;
-        plan.preview.unchanged_ids.clear();
-        let mut arrivals = ChangePlan {
-            is_verified: true,
-            ..ChangePlan::default()
-        };
-        for (cell, part) in &mut plan.parts {
-            part.unchanged_ids.clear();
-            let changes = mem::take(&mut part.changes).into_iter();
-            let versions = changes.map(|change| {
-                (
-                    change.robot_id,
-                    change.action.get_expected_version().unwrap_or(0),
-                )
-            });
-            if cell.cell_name == target.cell_name {
-                part.changes
-                    .extend(versions.map(|(robot_id, expected_version)| {
-                        let action = RobotAction::Move {
-                            expected_version,
-                            site_id,
-                            zones: zones.clone(),
-                        };
-                        RobotChange { robot_id, action }
-                    }));
-                continue;
-            }
-            let (ids, versions): (Vec<_>, Vec<_>) = versions.unzip();
-            let (mut robots, records, role) = tokio::try_join!(
-                cell.read_stored_details(ids.clone()),
-                target.get_robots(&ids),
-                target.get_role()
-            )?;
-            cell.add_omitted_changes(&mut robots, DetailScope::Revocations)
-                .await?;
-            for (((robot_id, details), version), record) in
-                robots.into_iter().zip(versions).zip(records)
-            {
-                let record = record.unwrap_or_default();
-                let arrival =
-                    create_arrival(cell, details, version, (site_id, &zones), record.version);
-                let action = arrival.and_then(|action| {
-                    (action.check_entry(&role, &record).map(|()| action))
-                        .map_err(|error| add_cell_prefix(target.get_cell_name(), error))
-                });
-                match action {
-                    Ok(action) => arrivals.changes.push(RobotChange { robot_id, action }),
-                    Err(message) => {
-                        arrivals.add_unapplied_id(&robot_id, UnappliedCause::Ineligible, message)
-                    }
-                }
-            }
-        }
-        let omitted_ids =
-            BTreeSet::from_iter(arrivals.not_applied.iter().map(|note| note.id.as_str()));
-        (plan.preview.robots).retain(|robot| !omitted_ids.contains(robot.id.as_str()));
-        (plan.preview.not_applied).extend_from_slice(&arrivals.not_applied);
-        if !(arrivals.changes.is_empty() && arrivals.not_applied.is_empty()) {
-            plan.parts.push((target, arrivals));
-        }
-        Ok(plan)
-    }
-
     /// Finishes the moves that this key has left unfinished, or with `covers_all_moves` every move to a
     /// selected cell. Returns a report for each cell that had one.
     pub async fn resume_transfers(
@@ -176,41 +74,6 @@ impl Fleet {
         }
         results
     }
-}
-
-/// Creates the `Receive` of the robot that `source` has with `details`, and had at `source_version` in the preview.
-fn create_arrival(
-    source: &Client,
-    details: RobotDetails,
-    source_version: u64,
-    (site_id, zones): (SiteId, &ZoneSet),
-    expected_version: u64,
-) -> Result<RobotAction, String> {
-    let (record, revocations) = (details.record, details.revocations.recorded);
-    let enrolment = (record.enrolment).filter(|_| record.version == source_version);
-    let enrolment = enrolment.ok_or("robot has changed during the preview")?;
-    if revocations.len() > RECORDED_REVOCATION_COUNT_MAX
-        || revocations.is_empty() != (record.status == RobotStatus::Active)
-    {
-        return Err(format!(
-            "robot has over {RECORDED_REVOCATION_COUNT_MAX} revocations, or unknown ones"
-        ));
-    }
-    Ok(RobotAction::Receive(Box::new(Arrival {
-        expected_version,
-        transfer: Transfer {
-            id: Digest(generate_random_bytes()),
-            peer: source.get_cluster_id(),
-            source_version,
-            origin: (details.facts.transfer).map_or(enrolment.key_hash, |last| last.origin),
-            key_hash: enrolment.key_hash,
-        },
-        site_id,
-        zones: zones.clone(),
-        terms: enrolment.terms.retain_zone_ends(|_| false),
-        labels: enrolment.labels,
-        revocations: Vec::from_iter(revocations.iter().map(|revocation| revocation.digest)),
-    })))
 }
 
 impl Client {
@@ -314,12 +177,11 @@ impl Client {
                 .collect());
         };
         let source = source.with_person(self.person.clone());
-        let name_source =
-            |error| ClientError::from_failures(vec![super::CellFailure::new(&source, error)]);
+        let name_source = |error| source.name_failure(error);
         let ids = robots.iter().map(|(id, ..)| id.clone()).collect();
         let sources = source.read_stored_details(ids).await.map_err(name_source)?;
         let (mut departures, mut conclusions, mut errors) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut sequences, peer) = (BTreeSet::new(), self.get_cluster_id());
+        let (mut departed, mut activations, peer) = (Vec::new(), Vec::new(), self.get_cluster_id());
         for ((robot_id, expected_version, transfer), (_, details)) in
             robots.into_iter().zip(sources)
         {
@@ -330,10 +192,17 @@ impl Client {
             {
                 // A restored cell may have lost a revocation.
                 Some(other) if other.peer != peer => errors.push(describe_orphan(robot_id)),
-                Some(_) => {
-                    sequences.insert(details.record.last_sequence);
+                Some(other) => {
+                    departed.push(DepartedRobot {
+                        departure: Departure {
+                            robot_id: robot_id.clone(),
+                            version: details.record.version,
+                            target_version: other.target_version,
+                        },
+                        transfer_id: transfer.id,
+                    });
                     let action = RobotAction::Activate { expected_version };
-                    conclusions.push(RobotChange { robot_id, action });
+                    activations.push(RobotChange { robot_id, action });
                 }
                 None if details.record.version > transfer.source_version => {
                     let action = RobotAction::CancelTransfer { expected_version };
@@ -345,33 +214,71 @@ impl Client {
                 }
             }
         }
-        errors.extend(
-            source
-                .submit_steps(departures, reason)
-                .await
-                .map_err(name_source)?,
-        );
-        if !sequences.is_empty() {
-            let waits = sequences
-                .into_iter()
-                .map(|sequence| source.wait_until_effective(sequence));
-            try_join_all(waits).await.map_err(name_source)?;
+        if !(departures.is_empty() && activations.is_empty()) {
+            // Without the entry no replica certifies the departure, and the robot could not follow.
+            match (source.register_target(self, reason).await).map_err(name_source)? {
+                Some(entry) => {
+                    let result = source.submit_steps(departures, reason).await;
+                    errors.extend(result.map_err(name_source)?);
+                    self.prepare_activation(&source, &entry, &departed, reason)
+                        .await?;
+                    conclusions.append(&mut activations);
+                }
+                None => {
+                    let message = source.describe_missing_registration(self)
+                        + ", and then `qlease decision resend --moves`";
+                    let changes = departures.into_iter().chain(activations);
+                    errors.extend(changes.map(|change| (change.robot_id, message.clone())));
+                }
+            }
         }
         errors.extend(self.submit_steps(conclusions, reason).await?);
         Ok(errors)
     }
 
-    /// Waits until no robot grants the trust that the decision at `sequence` removed (P3). It uses only
-    /// the monotonic clock, because cells have no common time.
-    async fn wait_until_effective(&self, sequence: u64) -> Result<(), ClientError> {
-        let digest = match self.find_log_entry(sequence).await? {
-            Some(entry) => entry.record.digest,
-            // The entry is pruned. The receipts of a later decision follow the end of its old headers too (R2).
-            None => self.get_log_head().await?.decision_digest,
+    /// Stores the itineraries of the `robots` that have left `source`, which has `entry` for this cell,
+    /// while their leases there end.
+    async fn prepare_activation(
+        &self,
+        source: &Self,
+        entry: &PeerCell,
+        robots: &[DepartedRobot],
+        reason: &str,
+    ) -> Result<(), ClientError> {
+        if robots.is_empty() {
+            return Ok(());
+        }
+        let name_source = |error| source.name_failure(error);
+        let store_itineraries = async {
+            let bundle = self.read_registered_bundle(entry).await?;
+            let commands = source.create_itinerary_uploads(robots, &bundle).await;
+            // What rejects an upload also rejects the activation, and the next round reads the cause.
+            (self.submit_commands(commands.map_err(name_source)?, reason)).await
         };
+        let wait = async { source.wait_until_effective().await.map_err(name_source) };
+        tokio::try_join!(store_itineraries, wait).map(drop)
+    }
+
+    /// Waits until no robot grants the trust that any decision so far has removed (P3). The last one's
+    /// receipts cover all earlier ones (R2), which may be pruned. It uses only the monotonic clock, because
+    /// cells have no common time.
+    async fn wait_until_effective(&self) -> Result<(), ClientError> {
+        let digest = self.get_log_head().await?.decision_digest;
         self.get_acknowledgement(digest).await?;
         tokio::time::sleep(self.get_trust_bundle().timing.get_revocation_bound()).await;
         Ok(())
+    }
+
+    pub(super) fn describe_missing_registration(&self, target: &Self) -> String {
+        format!(
+            "cell {} has not registered cell {}; its administrators must run `qlease cell register`",
+            self.get_name_or_default(),
+            target.get_name_or_default()
+        )
+    }
+
+    fn name_failure(&self, error: ClientError) -> ClientError {
+        ClientError::from_failures(vec![CellFailure::new(self, error)])
     }
 
     /// Submits `changes`, and returns the errors that another reading of the state cannot resolve.

@@ -26,6 +26,9 @@ pub enum DocumentQuery {
     SiteMap(Digest),
     /// The [`EpochPreview`](crate::epoch_preview::EpochPreview), if it supersedes the one with this tag.
     EpochPreview(Option<crate::epoch_preview::PreviewTag>),
+    /// The [`Itinerary`](crate::itinerary::Itinerary), or the document of one, with this hash. It is served
+    /// outside a session, to a robot that still trusts another cell.
+    MoveDocument(Digest),
 }
 
 /// What a reply has changed in a [`Download`].

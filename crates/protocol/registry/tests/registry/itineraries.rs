@@ -1,7 +1,7 @@
 //! The registered cells, and the evidence that a cell signs and stores for moved robots (R14).
 
 use qlease_core::itinerary::{
-    Departures, Hop, Itinerary, MOVE_DOCUMENT_SIZE_MAX, compute_document_hash,
+    Departure, Departures, Hop, Itinerary, MOVE_DOCUMENT_SIZE_MAX, compute_document_hash,
 };
 use qlease_core::{ClusterId, Digest, Epoch, codec};
 use qlease_registry::limits::ITINERARY_STORE_SIZE_MAX;
@@ -77,22 +77,27 @@ fn list_stored(fixture: &Fixture, documents: &[&[u8]]) -> Vec<bool> {
 fn r14_replica_certifies_only_a_committed_departure_to_a_registered_cell() {
     let mut fixture = Fixture::new();
     fixture.enrol_robot("a", "north");
-    let is_certified = |fixture: &Fixture, target: u8, version| {
+    let is_certified = |fixture: &Fixture, target: u8, [version, target_version]: [u64; 2]| {
         let departures = Departures {
             target_bundle_hash: Digest([target; 32]),
-            robots: vec![("a".parse().unwrap(), version)],
+            robots: vec![Departure {
+                robot_id: "a".parse().unwrap(),
+                version,
+                target_version,
+            }],
         };
         (fixture.registry.create_departure_statement(&departures)).is_ok()
     };
     let cells = [0, 1].map(|cluster| create_peer_cell(cluster, &["gateway:1"]));
     set_peer_cells(&mut fixture, cells.to_vec());
-    assert!(!is_certified(&fixture, 0, 1) && !is_certified(&fixture, 0, 2));
+    assert!(!is_certified(&fixture, 0, [1, 3]) && !is_certified(&fixture, 0, [2, 3]));
     let departure = RobotAction::Depart(create_transfer(1, 1, Digest::ZERO).into());
     fixture.apply_action("a", departure).unwrap();
-    assert!(is_certified(&fixture, 0, 2));
-    assert!(!is_certified(&fixture, 0, 3) && !is_certified(&fixture, 1, 2));
+    assert!(is_certified(&fixture, 0, [2, 3]));
+    assert!(!is_certified(&fixture, 0, [3, 3]) && !is_certified(&fixture, 1, [2, 3]));
+    assert!(!is_certified(&fixture, 0, [2, 0]));
     set_peer_cells(&mut fixture, cells[1..].to_vec());
-    assert!(!is_certified(&fixture, 0, 2));
+    assert!(!is_certified(&fixture, 0, [2, 3]));
 }
 
 #[test]

@@ -12,6 +12,7 @@ pub(crate) fn create_transfer(id: u8, source_version: u64, key_hash: Digest) -> 
         id,
         peer,
         source_version,
+        target_version: 3,
         origin: Digest::ZERO,
         key_hash,
     }

@@ -1,13 +1,15 @@
-//! `qlease cell`, which reads and edits the operator's configuration without a connection.
+//! `qlease cell`, which edits the operator's configuration and registers the cells with each other.
 
 use std::collections::BTreeMap;
 use std::path::{self, PathBuf};
 
 use anyhow::{Context, ensure};
-use qlease_client::{ClientOptions, Fleet, FleetChange};
+use qlease_client::{ClientError, ClientOptions, Fleet, FleetChange, Proposal, Registration};
 use qlease_config::{CellConfig, CellName, ConfigFile, FleetConfig, HostAddress, OperatorConfig};
 use serde_json::json;
 
+use super::fleet_session::FleetSession;
+use super::proposal::ProposalArguments;
 use super::session::SessionArguments;
 use crate::exit_code::CommandError;
 use crate::terminal::{format_optional, format_table, print_note};
@@ -49,12 +51,17 @@ pub enum CellCommand {
         /// The cell
         name: CellName,
     },
+    /// Give each cell the trust bundles and gateways of the others, so that robots can follow a move
+    Register(ProposalArguments),
 }
 
-pub fn run_command(command: CellCommand, session: &SessionArguments) -> anyhow::Result<()> {
+pub async fn run_command(command: CellCommand, session: &SessionArguments) -> anyhow::Result<()> {
     let path = session.get_config_file()?;
     let (name, verb) = match command {
         CellCommand::List => return list_cells(session),
+        CellCommand::Register(arguments) => {
+            return register_cells(&arguments, &session.connect_fleet()?).await;
+        }
         CellCommand::Add {
             name,
             source_file,
@@ -89,6 +96,37 @@ pub fn run_command(command: CellCommand, session: &SessionArguments) -> anyhow::
         )
     });
     Ok(())
+}
+
+/// Registers the cells that answer, and then fails if another did not.
+async fn register_cells(
+    arguments: &ProposalArguments,
+    session: &FleetSession,
+) -> anyhow::Result<()> {
+    // The list would become empty, as with the configuration for use on site.
+    ensure!(
+        session.fleet.iter_all_cells().count() > 1,
+        CommandError::Usage("the configuration has one cell, expected all of them".into())
+    );
+    let (registrations, failures) = session.fleet.plan_registrations().await;
+    let (mut decisions, mut configurations) = (Vec::new(), Vec::new());
+    for Registration {
+        cell,
+        configuration,
+        change,
+    } in registrations
+    {
+        decisions.push(arguments.sign_change(&cell, change, configuration.version));
+        configurations.push((cell, configuration));
+    }
+    if !decisions.is_empty() {
+        (arguments.propose(Proposal::new(decisions), &configurations, session)).await?;
+    } else if failures.is_empty() {
+        (session.output).print_outcome(&json!([]), || {
+            "Every cell has registered the others.".into()
+        });
+    }
+    Ok(ClientError::check_failures(failures)?)
 }
 
 fn list_cells(session: &SessionArguments) -> anyhow::Result<()> {

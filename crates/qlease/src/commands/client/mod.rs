@@ -20,6 +20,7 @@ mod robot;
 mod rules;
 mod session;
 mod site;
+mod site_move;
 mod site_settings;
 mod status;
 mod unsaved;
@@ -30,7 +31,7 @@ use self::session::SessionArguments;
 pub enum ClientCommand {
     /// Show the state of the replicas and how many more may fail
     Status(SessionArguments),
-    /// List, add and remove the cells of the configuration
+    /// List, add, remove and register cells
     Cell(CommandGroup<cell::CellCommand>),
     /// List and create sites
     Site(CommandGroup<site::SiteCommand>),
@@ -80,7 +81,7 @@ pub fn run_command(command: ClientCommand) -> anyhow::Result<()> {
 async fn dispatch_command(command: ClientCommand) -> anyhow::Result<()> {
     match command {
         ClientCommand::Status(session) => status::show_status(&session.connect_fleet()?).await,
-        ClientCommand::Cell(group) => cell::run_command(group.command, &group.session),
+        ClientCommand::Cell(group) => cell::run_command(group.command, &group.session).await,
         ClientCommand::Site(group) => {
             site::run_site_command(group.command, &group.session.connect_fleet()?).await
         }

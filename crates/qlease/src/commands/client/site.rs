@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use qlease_client::Client;
 use qlease_config::HostAddress;
+use qlease_core::directory::GatewayDirectory;
 use qlease_registry::{Command, SiteDefinition, SiteSummary};
 use serde_json::json;
 
@@ -44,6 +45,8 @@ pub enum SiteCommand {
         #[command(flatten)]
         decision: DecisionArguments,
     },
+    /// Move a site and its robots to another cell
+    Move(super::site_move::MoveArguments),
     /// Add the sites, zones and gateway keys of a deployment file that the cluster lacks
     Apply(ApplyArguments),
     #[command(flatten)]
@@ -106,6 +109,7 @@ pub async fn run_site_command(command: SiteCommand, session: &FleetSession) -> a
                 .await
         }
         SiteCommand::Settings(command) => site_settings::run_command(command, session).await,
+        SiteCommand::Move(arguments) => super::site_move::move_site(&arguments, session).await,
         SiteCommand::Apply(arguments) => {
             apply_deployment(&arguments, &session.get_only_cell()?).await
         }
@@ -203,7 +207,8 @@ async fn print_gateways(session: &FleetSession) -> anyhow::Result<()> {
         (session.fleet.ask_cells(Client::get_gateway_directory).await).into_partial()?;
     let (mut sites, mut rows) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (cell, directory) in directories {
-        for (site, addresses) in directory.sites {
+        let is_own = |(key, _): &(String, _)| GatewayDirectory::parse_peer_key(key).is_none();
+        for (site, addresses) in directory.sites.into_iter().filter(is_own) {
             rows.push((
                 cell.get_cell_name().cloned(),
                 [site.clone(), addresses.join(" ")],

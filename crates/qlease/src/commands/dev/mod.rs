@@ -12,6 +12,7 @@ use std::{env, fs};
 
 use anyhow::{Context, ensure};
 use futures::future::try_join_all;
+use qlease_client::{ClientOptions, Fleet};
 use qlease_cluster::{ChildProcess, Node};
 use qlease_config::{ConfigFile, FileAccess, FleetConfig, write_toml};
 use qlease_console::{AccessToken, Console, ConsoleError};
@@ -93,11 +94,9 @@ async fn run_clusters(
         cluster.servers.write_operator_config()?;
     }
     if fleet.has_cells {
-        write_toml(
-            config_file,
-            &merge_cell_configs(clusters)?,
-            FileAccess::Public,
-        )?;
+        let config = merge_cell_configs(clusters)?;
+        register_cells(&config).await?;
+        write_toml(config_file, &config, FileAccess::Public)?;
     }
     let config = FleetConfig::load(config_file)?;
     let token = AccessToken::load_or_create(&config_file.with_file_name("console.token"))?;
@@ -137,6 +136,18 @@ fn merge_cell_configs(clusters: &[DevCluster]) -> anyhow::Result<FleetConfig> {
         );
     }
     Ok(FleetConfig::new(key_file, cells))
+}
+
+/// Registers the cells with each other, unless the user has raised the approval threshold.
+async fn register_cells(config: &FleetConfig) -> anyhow::Result<()> {
+    let fleet =
+        Fleet::connect(config, &[], ClientOptions::from_config)?.with_timeout(START_TIMEOUT);
+    let registrations = fleet.plan_registrations().await.0.into_iter();
+    let registrations =
+        registrations.filter(|registration| registration.configuration.approval_threshold == 1);
+    try_join_all(registrations.map(|registration| registration.submit_change("local cells")))
+        .await?;
+    Ok(())
 }
 
 async fn wait_for_node_exit(clusters: &[DevCluster]) -> String {

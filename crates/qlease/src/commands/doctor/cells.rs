@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use qlease_client::{Client, ClientOptions, Fleet};
+use qlease_client::{Client, ClientOptions, Fleet, add_cell_prefix};
 use qlease_config::{CellName, FleetConfig};
 
 use super::cluster::check_cluster;
@@ -35,8 +35,22 @@ pub(super) async fn check_cells(
     // This follows the others, because its large reads would distort their round trips.
     if fleet.get_only_cell().is_err() {
         check_duplicates(&fleet, diagnosis).await;
+        check_registrations(&fleet, diagnosis).await;
     }
     Ok(())
+}
+
+/// A cell that does not answer has failed an earlier check.
+async fn check_registrations(fleet: &Fleet, diagnosis: &mut Diagnosis) {
+    for registration in fleet.plan_registrations().await.0 {
+        let details = "another cell's gateways or epoch are not registered, so a robot that moves while it is switched off may not find them";
+        diagnosis.add_check(
+            add_cell_prefix(registration.cell.get_cell_name(), "registered cells"),
+            Err(details.into()),
+            Severity::Warning,
+            "Run `qlease cell register`.",
+        );
+    }
 }
 
 async fn check_duplicates(fleet: &Fleet, diagnosis: &mut Diagnosis) {

@@ -11,7 +11,7 @@ use qlease_core::radio::{
     Cookie, DATAGRAM_SIZE_MAX, DocumentQuery, Download, DownloadProgress, GatewayMessage, Query,
     Request, RobotMessage,
 };
-use qlease_core::{Digest, Epoch, SiteId, ZoneId, codec};
+use qlease_core::{Epoch, SiteId, ZoneId, codec};
 use qlease_fixtures::{WAIT_TIMEOUT, create_document_reply, wait_for_ok, wait_until};
 
 use super::TestAgent;
@@ -132,10 +132,10 @@ fn check_faulty_gateway(cluster: &TestCluster, agent: &mut TestAgent) {
     cluster.run_for_json("robot revoke amr --reason test --yes");
     let expected =
         agent.wait_for_status(|status| status.setup.directory_version > outdated.directory.version);
-    let key_hash = qlease_agent::check_startup(&agent.config).unwrap().key_hash;
+    let report = qlease_agent::check_startup(&agent.config).unwrap();
     // Each download shows that the agent has finished with the previous one.
     for directory in [&forged, &outdated, &forged] {
-        serve_directory(&socket, key_hash, &codec::encode(directory));
+        serve_directory(&socket, &report, &codec::encode(directory));
         assert_eq!(agent.wait_for_status(|_| true).setup, expected.setup);
     }
     cluster.run_for_json("robot reinstate amr --reason test --yes");
@@ -175,15 +175,16 @@ fn download_directory(gateway: SocketAddr) -> anyhow::Result<SignedDirectory> {
     }
 }
 
-/// Claims a grant for `key_hash`, until the last fragment of `directory` is sent.
-fn serve_directory(socket: &UdpSocket, key_hash: Digest, directory: &[u8]) {
+/// Claims a grant for the key of `report`, until the last fragment of `directory` is sent.
+fn serve_directory(socket: &UdpSocket, report: &qlease_agent::StartupReport, directory: &[u8]) {
     let (mut buffer, mut is_complete) = ([0; DATAGRAM_SIZE_MAX], false);
     while !is_complete {
         let (size, source) = socket.recv_from(&mut buffer).unwrap();
         if let Ok(DiscoveryRequest { request_id, .. }) = codec::decode(&buffer[..size], size) {
             let answer = DiscoveryAnswer::Lookup(LookupResult {
-                key_hash: Some(key_hash),
+                key_hash: Some(report.key_hash),
                 directory_version: u64::MAX,
+                cluster: report.trust_bundle.cluster,
             });
             socket
                 .send_to(

@@ -96,7 +96,8 @@ async fn run_daemon(
 ) -> Result<(), AgentError> {
     let report = check_startup(&file_config)?;
     let site_state = SiteState::load(&file_config.state_directory, report.trust_bundle.cluster);
-    let config = site_state.apply_to_config(&file_config);
+    let cell_config = report.cell.apply_to_config(&file_config);
+    let config = site_state.apply_to_config(&cell_config);
     let state = StateDirectory::open(&config.state_directory)?;
     let address = config.listen_address;
     let convert_error = |cause| AgentError::UdpSocket { address, cause };
@@ -131,7 +132,9 @@ async fn run_daemon(
     let setup = SetupTask {
         agent: &agent,
         key: state.get_key().clone(),
-        config: file_config,
+        file_config,
+        cell: report.cell.clone(),
+        config: cell_config,
         active_config: config.clone(),
         site_state,
         client: DiscoveryClient::open(address, setup_relay.as_ref().map(SocketRelay::open_socket))

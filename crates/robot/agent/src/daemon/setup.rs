@@ -1,5 +1,6 @@
 //! Keeps a running agent's site, gateways, settings and trust bundle up to date.
 
+mod cell_search;
 mod reload;
 mod search;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_clock::{read_clocks, read_monotonic_time};
+use qlease_config::ConfigError;
 use qlease_core::{SiteId, TrustBundle};
 use qlease_robot::{Robot, RobotConfig, RobotKey};
 use tokio::sync::mpsc;
@@ -16,6 +18,7 @@ use tokio::sync::mpsc;
 pub(super) use self::reload::FileWatcher;
 use self::search::SiteSearch;
 use super::agent::SharedAgent;
+use crate::cell_state::CurrentCell;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
 use crate::request_socket::SocketRelay;
@@ -30,6 +33,9 @@ pub(super) struct SetupTask<'a> {
     pub(super) agent: &'a SharedAgent,
     pub(super) key: RobotKey,
     /// The last valid content of the configuration file.
+    pub(super) file_config: AgentConfig,
+    pub(super) cell: CurrentCell,
+    /// `file_config` with the site and the gateways at which the robot entered `cell`.
     pub(super) config: AgentConfig,
     /// The configuration with which the robot core runs.
     pub(super) active_config: AgentConfig,
@@ -47,8 +53,9 @@ impl SetupTask<'_> {
         let mut search = SiteSearch::new();
         let is_stored = self.access_state(SiteState::has_equal_copies).await;
         let mut stored_state = is_stored.then(|| self.site_state.clone());
+        let mut recorded_lease = None;
         loop {
-            let mut reload = pin!(watcher.wait_for_files(self.agent, self.config.clone()));
+            let mut reload = pin!(watcher.wait_for_files(self.agent, self.file_config.clone()));
             // A reload cancels the search, which can take seconds. It applies what that has learnt.
             let files = loop {
                 let request = self.access_state(join::read_request).await;
@@ -58,7 +65,13 @@ impl SetupTask<'_> {
                     () = search.advance_search(&mut self, request) => {}
                     files = &mut reload => break files,
                 }
-                self.store_site_state(&mut stored_state).await;
+                let cell_result = self.record_lease(&mut recorded_lease).await;
+                let site_result = self.store_site_state(&mut stored_state).await;
+                let error = site_result
+                    .and(cell_result)
+                    .err()
+                    .map(|error| error.to_string());
+                self.agent.lock().site_storage_error = error.or(search.switch_error.clone());
                 if let Ok(files) = tokio::time::timeout(CHECK_INTERVAL, &mut reload).await {
                     break files;
                 }
@@ -67,17 +80,17 @@ impl SetupTask<'_> {
         }
     }
 
-    async fn store_site_state(&self, stored_state: &mut Option<SiteState>) {
-        if stored_state.as_ref() != Some(&self.site_state)
-            || self.agent.lock().site_storage_error.is_some()
-        {
+    async fn store_site_state(
+        &self,
+        stored_state: &mut Option<SiteState>,
+    ) -> Result<(), ConfigError> {
+        if stored_state.as_ref() != Some(&self.site_state) {
             let state = self.site_state.clone();
-            let result = self.access_state(move |path| state.store(path)).await;
-            if result.is_ok() {
-                *stored_state = Some(self.site_state.clone());
-            }
-            self.agent.lock().site_storage_error = result.err().map(|error| error.to_string());
+            *stored_state = None;
+            self.access_state(move |path| state.store(path)).await?;
+            *stored_state = Some(self.site_state.clone());
         }
+        Ok(())
     }
 
     /// Runs `access` on the state directory, in a thread so that a slow disk delays no renewal.

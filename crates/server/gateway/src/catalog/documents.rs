@@ -66,6 +66,7 @@ impl Documents {
                 let (tag, preview) = self.epoch_preview.as_ref()?;
                 tag.supersedes(held_tag).then_some(preview)
             }
+            DocumentQuery::MoveDocument(_) => None,
             DocumentQuery::SiteMap(hash) => {
                 let (held_hash, map) = self.site_map.as_ref()?;
                 (*held_hash == hash).then_some(map)

@@ -1,7 +1,8 @@
 //! Answers robots that ask to join or look for their site.
 
 use qlease_core::discovery::{
-    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, LookupResult,
+    DiscoveryAnswer, DiscoveryQuery, DiscoveryReply, DiscoveryRequest, ItineraryResult,
+    LookupResult,
 };
 use qlease_core::radio::{DATAGRAM_SIZE_MAX, Selection};
 use qlease_core::{MonotonicTime, RobotId, codec};
@@ -64,7 +65,7 @@ impl Responder {
         query: &DiscoveryQuery,
     ) -> bool {
         let robot = match query {
-            DiscoveryQuery::LookUp(robot) => robot,
+            DiscoveryQuery::LookUp(robot) | DiscoveryQuery::LookUpItinerary(robot) => robot,
             DiscoveryQuery::Join(request) => &request.claim.robot,
         };
         let has_session = self
@@ -90,9 +91,15 @@ impl DiscoveryState {
         let look_up_robot = |robot: &RobotId| LookupResult {
             key_hash: catalog.site.get_grant(robot).map(|grant| grant.key_hash),
             directory_version: catalog.documents.directory.version,
+            cluster: catalog.epochs.get_current_bundle().cluster,
         };
         match query {
             DiscoveryQuery::LookUp(robot) => DiscoveryAnswer::Lookup(look_up_robot(&robot)),
+            DiscoveryQuery::LookUpItinerary(robot) => DiscoveryAnswer::Itinerary(ItineraryResult {
+                hash: (catalog.site.get_grant(&robot))
+                    .and_then(|_| self.itineraries.request_hash(now, &robot)),
+                site: self.itineraries.site_name.clone(),
+            }),
             DiscoveryQuery::Join(request) => {
                 let result = look_up_robot(&request.claim.robot);
                 if result.key_hash == Some(request.claim.key_hash) {

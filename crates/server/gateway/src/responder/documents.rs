@@ -1,7 +1,9 @@
 //! Serves the directory, the zone table and the map.
 
-use qlease_core::MonotonicTime;
-use qlease_core::radio::{DocumentQuery, FRAGMENT_COUNT_MAX, RefusalReason, Request, Selection};
+use qlease_core::radio::{
+    DocumentQuery, FRAGMENT_COUNT_MAX, ObjectId, RefusalReason, Request, Selection,
+};
+use qlease_core::{Digest, MonotonicTime};
 
 use super::reply::Reply;
 use super::{Outcome, Responder};
@@ -42,6 +44,31 @@ impl Responder {
             return Ok(serve(self, outbox));
         }
         self.serve_within_limit(now, reply.source, 1, outbox, serve)
+    }
+
+    /// Serves a robot that still trusts another cell, and so cannot name this site or its epoch.
+    pub(super) fn serve_move_document(
+        &self,
+        hash: Digest,
+        reply: Reply,
+        outbox: &mut Outbox,
+    ) -> Outcome {
+        let document = self
+            .status_table
+            .discovery
+            .lock()
+            .itineraries
+            .find_document(&hash);
+        let object_id = ObjectId::from_le_bytes(hash.get_prefix());
+        let result = (document.ok_or(RefusalReason::NotReady))
+            .and_then(|bytes| reply.send_object(object_id, &bytes, outbox));
+        match result {
+            Ok(()) => Outcome::Object,
+            Err(reason) => {
+                reply.send_refusal(reason, outbox);
+                Outcome::Refusal
+            }
+        }
     }
 }
 

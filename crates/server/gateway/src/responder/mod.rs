@@ -106,7 +106,9 @@ impl Responder {
         let handle = match DatagramType::read(datagram) {
             Some(DatagramType::SessionRequest) => Self::handle_session_datagram,
             Some(DatagramType::ForwardedSyncs) => Self::handle_forwarded_syncs,
-            Some(DatagramType::LookUp | DatagramType::Join) => Self::handle_discovery_request,
+            Some(DatagramType::LookUp | DatagramType::Join | DatagramType::LookUpItinerary) => {
+                Self::handle_discovery_request
+            }
             Some(DatagramType::Hello) => Self::handle_hello,
             Some(DatagramType::Request) => Self::handle_object_request,
             _ => return Outcome::Malformed,
@@ -190,6 +192,9 @@ impl Responder {
             return Err(Outcome::Cookie);
         }
         self.serve_plain_request(now, reply, request.cookie, outbox, |responder, outbox| {
+            if let Query::Document(DocumentQuery::MoveDocument(hash)) = request.query {
+                return responder.serve_move_document(hash, reply, outbox);
+            }
             responder.serve_object(now, catalog, &request, reply, outbox)
         })
     }

@@ -6,6 +6,7 @@ mod feed_link;
 mod feeds;
 mod fetches;
 mod forwarding_addresses;
+mod itineraries;
 mod key_polls;
 mod metrics;
 mod multicast;
@@ -173,6 +174,18 @@ struct Server {
     shared: Arc<Shared>,
 }
 
+fn create_status_table(config: &GatewayConfig, key: &SigningKey, seed: [u8; 32]) -> StatusTable {
+    let identity = (
+        key.get_seed(),
+        SiteId::from_name(&config.site),
+        config.listen_address,
+    );
+    let identity_seed = Digest::compute("qlease/gateway-identity", &identity);
+    let mut table = StatusTable::new(seed, identity_seed.0);
+    table.discovery.get_mut().itineraries.site_name = config.site.clone();
+    table
+}
+
 impl Server {
     /// Starts a gateway on the current Tokio runtime.
     async fn start(
@@ -186,11 +199,7 @@ impl Server {
         let listener = Listener::bind(local_address, &identity).await?;
         let (site, seed) = (SiteId::from_name(&config.site), generate_random_bytes());
         let mut registry = Registry::default();
-        let identity_seed = Digest::compute(
-            "qlease/gateway-identity",
-            &(key.get_seed(), site, config.listen_address),
-        );
-        let mut status_table = StatusTable::new(seed, identity_seed.0);
+        let mut status_table = create_status_table(config, key, seed);
         status_table.sessions.listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
             catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
@@ -315,6 +324,7 @@ fn spawn_replica_clients(
         operator_keys,
         gateway_keys,
     ));
+    tasks.spawn(itineraries::ItineraryFetch::new(client.clone()).fetch_itineraries());
     let fetch = QuorumFetch::new(Arc::new(bundle.clone()), generate_random_bytes());
     tasks.spawn(client.fetch_documents(fetch));
 }

@@ -192,11 +192,6 @@ pub async fn change_robots(command: ChangeCommand, session: &FleetSession) -> an
             }
         }
     }
-    if (plan.iter_changes()).any(|change| matches!(change.action, RobotAction::Receive(_))) {
-        print_note(
-            "warning: a robot that changes its cell is slow until it runs `qlease-agent join` with a token of the new site",
-        );
-    }
     if !plan.unverified_ids.is_empty() {
         print_note(
             "warning: no quorum confirms the IDs; they are checked after the acknowledgement",

@@ -2,19 +2,17 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use qlease_config::ConfigFile;
-use qlease_core::TrustBundle;
 
 use super::{CHECK_INTERVAL, SetupTask, SharedAgent, run_blocking};
-use crate::{AgentConfig, check_startup};
+use crate::{AgentConfig, StartupReport, check_startup};
 
 /// The inode, size and status change time of a file, or `None` if it is inaccessible.
 type FileVersion = Option<(u64, u64, i64, i64)>;
 
-/// A valid configuration and its trust bundle.
-type Files = (AgentConfig, Arc<TrustBundle>);
+/// A valid configuration, and the cell and the trust bundle that it leads to.
+type Files = (AgentConfig, StartupReport);
 
 pub(in crate::daemon) struct FileWatcher {
     config_file: Option<PathBuf>,
@@ -69,16 +67,17 @@ impl FileWatcher {
 }
 
 impl SetupTask<'_> {
-    pub(super) async fn apply_files(&mut self, (config, bundle): Files) {
-        self.site_state.set_cluster(bundle.cluster);
+    pub(super) async fn apply_files(&mut self, (file_config, report): Files) {
+        let config = report.cell.apply_to_config(&file_config);
+        self.site_state.set_cluster(report.trust_bundle.cluster);
         if config.site != self.config.site {
             self.site_state.set_site(&config, &config.site);
         }
-        if config != self.config {
+        if file_config != self.file_config {
             tracing::info!("reloaded the configuration");
         }
-        self.config = config;
-        self.apply_changes(Some(bundle)).await;
+        (self.file_config, self.cell, self.config) = (file_config, report.cell, config);
+        self.apply_changes(Some(report.trust_bundle)).await;
     }
 }
 
@@ -92,7 +91,10 @@ fn read_version(path: &Path) -> FileVersion {
     ))
 }
 
-fn load_files(config_file: Option<&Path>, current: AgentConfig) -> Result<Files, String> {
+pub(super) fn load_files(
+    config_file: Option<&Path>,
+    current: AgentConfig,
+) -> Result<Files, String> {
     let config = match config_file {
         Some(path) => AgentConfig::load(path).map_err(|error| error.to_string())?,
         None => current.clone(),
@@ -114,5 +116,5 @@ fn load_files(config_file: Option<&Path>, current: AgentConfig) -> Result<Files,
         }
     }
     let report = check_startup(&config).map_err(|error| error.to_string())?;
-    Ok((config, report.trust_bundle))
+    Ok((config, report))
 }

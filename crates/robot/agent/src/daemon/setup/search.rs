@@ -2,19 +2,22 @@
 //!
 //! A gateway's claim only prompts a download. The gateways change with a newer directory that a
 //! quorum has signed, and the site with a fresh lease for a newer grant of the robot's own key.
+//! [`cell_search`](super::cell_search) follows a claim by a gateway of another cell.
 
 use std::collections::HashMap;
 use std::fs;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, Stream, StreamExt};
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
+use qlease_core::directory::GatewayDirectory;
 use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::JoinRequest;
-use qlease_core::{ClusterId, Digest, MonotonicTime};
+use qlease_core::{ClusterId, MonotonicTime, TrustBundle};
 use qlease_robot::{ConservativeReason, MotionMode};
 
 use super::SetupTask;
@@ -22,7 +25,7 @@ use crate::gateways::REMAINING_LOOKUP_TIMEOUT;
 use crate::probe::fetch_own_lease;
 use crate::request_socket::SocketRelay;
 use crate::store::generate_integer;
-use crate::{GatewayResolver, JoinState, join};
+use crate::{AgentConfig, GatewayResolver, JoinState, join};
 
 /// The mean interval between lookups with a lease. Each costs two small frames for each gateway.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
@@ -32,13 +35,18 @@ const GATEWAY_OVERLAP: Duration = Duration::from_secs(65);
 /// The first and the longest mean interval between lookups without a lease.
 const RETRY_INTERVAL_MIN: Duration = Duration::from_millis(500);
 const RETRY_INTERVAL_MAX: Duration = Duration::from_secs(4);
+/// The longest while one of the site's gateways serves another cell, to which the site is then moving.
+const SPLIT_RETRY_INTERVAL_MAX: Duration = Duration::from_millis(700);
 /// The longest mean interval between searches of other sites, which every revoked robot repeats.
 const SEARCH_INTERVAL_MAX: Duration = Duration::from_secs(16);
 /// An outage shorter than this adds no traffic, unless a gateway denies the grant.
 const OUTAGE_DELAY: Duration = Duration::from_secs(4);
 const SEARCHED_SITE_COUNT_MAX: usize = 16;
 /// Bounds the time that a faulty gateway gains by a false claim.
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The answer of each gateway that has sent one.
+pub(super) type LookupResults = Vec<(SocketAddr, LookupResult)>;
 
 #[derive(Default)]
 pub(super) struct SiteSearch {
@@ -51,6 +59,10 @@ pub(super) struct SiteSearch {
     request: Option<JoinRequest>,
     /// The result of the latest attempt to send `request`.
     pub(super) join_state: JoinState,
+    /// Why the last switch to another cell could not be stored.
+    pub(super) switch_error: Option<String>,
+    /// Whether one of the robot's own gateways last answered for another cell.
+    has_foreign_gateway: bool,
     next_site_index: usize,
     /// The newest version of the robot's grant. It increases with each move (R5).
     grant_versions: HashMap<ClusterId, u64>,
@@ -98,11 +110,13 @@ impl SiteSearch {
         let MotionMode::Conservative { reason, .. } = self.observe_robot(task, now) else {
             (self.last_lease_time, self.retry, self.search) =
                 (now, Backoff::default(), Backoff::default());
+            self.switch_error = None;
             if now >= self.lookup_time {
                 self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
                 // The join request of an enrolled robot removes itself from the gateways.
                 let current = task.site_state.list_current_gateways(&task.config);
-                let claimants = self.query_own_gateways(task).await;
+                let results = self.query_own_gateways(task).await;
+                let claimants = list_claimants(&results, task);
                 if current != task.site_state.list_current_gateways(&task.config) {
                     self.lookup_time = now;
                 } else if task.site_state.uses_fallback && now < self.overlap_deadline {
@@ -130,14 +144,52 @@ impl SiteSearch {
         if is_search_needed {
             task.set_fallback(true).await;
         }
+        let is_search_needed = is_search_needed || self.has_foreign_gateway;
+        let interval_max = match self.has_foreign_gateway {
+            true => SPLIT_RETRY_INTERVAL_MAX,
+            false => RETRY_INTERVAL_MAX,
+        };
         if (is_search_needed || self.request.is_some())
-            && self.retry.start_attempt(now, RETRY_INTERVAL_MAX)
+            && self.retry.start_attempt(now, interval_max)
         {
-            self.query_own_gateways(task).await;
+            let results = self.query_own_gateways(task).await;
+            let cluster = task.get_trust_bundle().cluster;
+            self.has_foreign_gateway = results.iter().any(|(_, result)| result.cluster != cluster);
+            let hosts = task.active_config.gateways.clone();
+            if self.search_other_cells(task, &results, &hosts).await {
+                return;
+            }
         }
         if is_search_needed && self.search.start_attempt(now, SEARCH_INTERVAL_MAX) {
             self.search_other_sites(task).await;
         }
+    }
+
+    /// Follows the claims of other cells among the `results` of `hosts`. Returns whether the robot has switched.
+    async fn search_other_cells(
+        &mut self,
+        task: &mut SetupTask<'_>,
+        results: &LookupResults,
+        hosts: &[HostAddress],
+    ) -> bool {
+        let Some(arrival) = task
+            .find_arrival(results, hosts, &self.grant_versions)
+            .await
+        else {
+            return false;
+        };
+        // A faulty gateway can stall the search until the robot's own cell has refuted its certificate.
+        if self.observe_robot(task, read_monotonic_time()).is_normal() {
+            return false;
+        }
+        self.switch_error = task.switch_cell(arrival).await.err();
+        if self.switch_error.is_none() {
+            // The new cell's directory has the site's other gateways.
+            self.lookup_time = MonotonicTime::ZERO;
+            self.last_lease_time = read_monotonic_time();
+            self.has_foreign_gateway = false;
+        }
+        self.switch_error.is_none()
     }
 
     fn observe_robot(&mut self, task: &SetupTask<'_>, now: MonotonicTime) -> MotionMode {
@@ -155,7 +207,7 @@ impl SiteSearch {
         version == *newest
     }
 
-    async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) -> Vec<SocketAddr> {
+    async fn query_own_gateways(&mut self, task: &mut SetupTask<'_>) -> LookupResults {
         let key_hash = task.key.get_key_hash();
         let mut join_state = None;
         if let Some(request) = self.request.clone() {
@@ -167,7 +219,7 @@ impl SiteSearch {
             let state = JoinState::from_results(&results, key_hash);
             if task.active_config.site == task.config.site {
                 self.join_state = state;
-                return list_claimants(&results, key_hash);
+                return results;
             }
             join_state = Some(state);
         }
@@ -177,7 +229,7 @@ impl SiteSearch {
         if let Some(state) = join_state {
             self.join_state = state.add_lookup_results(&results, key_hash);
         }
-        list_claimants(&results, key_hash)
+        results
     }
 
     /// Sends `query` to `gateways`, updates the directory, and returns their results.
@@ -186,16 +238,20 @@ impl SiteSearch {
         task: &mut SetupTask<'_>,
         gateways: &[SocketAddr],
         query: &DiscoveryQuery,
-    ) -> Vec<(SocketAddr, LookupResult)> {
+    ) -> LookupResults {
         let results = task.client.look_up_robot(gateways, query).await;
-        let version = task.site_state.get_directory().version;
+        let (version, bundle) = (
+            task.site_state.get_directory().version,
+            task.get_trust_bundle(),
+        );
         // A random choice keeps a faulty gateway from being the source every time.
         let source = results
             .iter()
-            .filter(|(_, result)| result.directory_version > version)
+            .filter(|(_, result)| {
+                result.cluster == bundle.cluster && result.directory_version > version
+            })
             .min_by_key(|_| generate_integer());
         if let Some(&(gateway, _)) = source {
-            let bundle = task.get_trust_bundle();
             let download = task.client.download_directory(gateway, &bundle);
             if let Ok(Some(directory)) = tokio::time::timeout(DOWNLOAD_TIMEOUT, download).await
                 && directory.version > version
@@ -210,63 +266,106 @@ impl SiteSearch {
     }
 
     async fn search_other_sites(&mut self, task: &mut SetupTask<'_>) {
-        let candidates = self.list_candidates(task).await;
+        let sites = self.list_next_sites(task);
+        let mut candidates = resolve_sites(task, &sites).await;
         let gateways = Vec::from_iter(candidates.iter().map(|(_, gateway)| *gateway));
         let query = DiscoveryQuery::LookUp(task.config.robot_id.clone());
         let results = self.look_up_robot(task, &gateways, &query).await;
-        let (bundle, key_hash) = (task.get_trust_bundle(), task.key.get_key_hash());
-        let claimants = list_claimants(&results, key_hash);
-        let mut fetches = FuturesUnordered::new();
-        for (site, gateway) in candidates {
-            if claimants.contains(&gateway) {
-                let mut config = task.create_robot_config(&site, &bundle);
-                config.gateways.push(gateway);
-                let fixed_socket = task.relay.as_ref().map(SocketRelay::open_socket);
-                for socket in fixed_socket.map(Some).into_iter().chain([None]) {
-                    let (site, address) = (site.clone(), task.config.listen_address);
-                    let fetch = fetch_own_lease(
-                        config.clone(),
-                        socket,
-                        address,
-                        key_hash,
-                        DOWNLOAD_TIMEOUT,
-                    );
-                    fetches.push(async move { (site, fetch.await) });
-                }
-            }
-        }
-        while let Some((site, result)) = fetches.next().await {
-            if result
-                .is_ok_and(|lease| self.advance_grant_version(bundle.cluster, lease.grant.version))
-            {
-                tracing::info!(site, "robot was moved to another site");
-                task.site_state.set_site(&task.config, &site);
+        let (bundle, claimants) = (task.get_trust_bundle(), list_claimants(&results, task));
+        candidates.retain(|(_, gateway)| claimants.contains(gateway));
+        let mut fetches = task.fetch_leases(candidates, &bundle, DOWNLOAD_TIMEOUT);
+        while let Some(lease) = fetches.next().await {
+            if self.advance_grant_version(bundle.cluster, lease.grant_version) {
+                tracing::info!(site = lease.site, "robot was moved to another site");
+                task.site_state.set_site(&task.config, &lease.site);
                 return task.apply_changes(None).await;
             }
         }
+        let hosts = Vec::from_iter(sites.into_iter().flat_map(|(_, hosts)| hosts));
+        self.search_other_cells(task, &results, &hosts).await;
     }
 
-    /// Returns each gateway of the next sites in turn, with its site.
-    async fn list_candidates(&mut self, task: &SetupTask<'_>) -> Vec<(String, SocketAddr)> {
+    /// Returns the next sites in turn, of this cell and of others, each with its gateways.
+    fn list_next_sites(&mut self, task: &SetupTask<'_>) -> Vec<(String, Vec<HostAddress>)> {
         let mut sites = task.site_state.list_sites(&task.config);
-        sites.retain(|(site, _)| *site != task.active_config.site);
+        sites.retain(|(key, _)| *key != task.active_config.site);
+        for (key, _) in &mut sites {
+            *key = GatewayDirectory::parse_peer_key(key)
+                .unwrap_or(key)
+                .to_owned();
+        }
         let first_index = self.next_site_index.checked_rem(sites.len()).unwrap_or(0);
         self.next_site_index = first_index + SEARCHED_SITE_COUNT_MAX;
         sites.rotate_left(first_index);
         sites.truncate(SEARCHED_SITE_COUNT_MAX);
-        let lookups = sites.into_iter().map(|(site, gateways)| async move {
-            let addresses = resolve_gateways(task, &gateways).await.into_iter();
-            Vec::from_iter(addresses.map(|address| (site.clone(), address)))
-        });
-        join_all(lookups).await.concat()
+        // A configured host name may resolve to the local gateways in every building.
+        if task.cell.has_moved() {
+            let AgentConfig { site, gateways, .. } = task.file_config.clone();
+            sites.push((site, gateways));
+        }
+        sites
     }
 }
 
-/// Returns the gateways that claim a grant for `key_hash`.
-fn list_claimants(results: &[(SocketAddr, LookupResult)], key_hash: Digest) -> Vec<SocketAddr> {
-    let claims = results
-        .iter()
-        .filter(|(_, result)| result.key_hash == Some(key_hash));
+/// A fresh lease for the robot's own key.
+pub(super) struct FoundLease {
+    pub(super) site: String,
+    pub(super) grant_version: u64,
+    /// The bundle of the lease's epoch.
+    pub(super) bundle: Arc<TrustBundle>,
+}
+
+impl SetupTask<'_> {
+    /// Asks all `candidates`, each a site name and a gateway, for a lease of the cluster of `bundle`.
+    pub(super) fn fetch_leases(
+        &self,
+        candidates: Vec<(String, SocketAddr)>,
+        bundle: &Arc<TrustBundle>,
+        timeout: Duration,
+    ) -> impl Stream<Item = FoundLease> + Unpin + use<> {
+        let (address, key_hash) = (self.config.listen_address, self.key.get_key_hash());
+        let fetches = FuturesUnordered::new();
+        for (site, gateway) in candidates {
+            let mut config = self.create_robot_config(&site, bundle);
+            config.gateways.push(gateway);
+            let fixed_socket = self.relay.as_ref().map(SocketRelay::open_socket);
+            for socket in fixed_socket.map(Some).into_iter().chain([None]) {
+                let site = site.clone();
+                let fetch = fetch_own_lease(config.clone(), socket, address, key_hash, timeout);
+                fetches.push(async move {
+                    let (lease, bundle) = fetch.await.ok()?;
+                    Some(FoundLease {
+                        site,
+                        grant_version: lease.grant.version,
+                        bundle,
+                    })
+                });
+            }
+        }
+        fetches.filter_map(std::future::ready)
+    }
+}
+
+/// Returns each gateway of `sites`, with the name of its site.
+pub(super) async fn resolve_sites<T: Clone>(
+    task: &SetupTask<'_>,
+    sites: &[(T, Vec<HostAddress>)],
+) -> Vec<(T, SocketAddr)> {
+    let lookups = sites.iter().map(|(site, gateways)| async move {
+        let addresses = resolve_gateways(task, gateways).await.into_iter();
+        Vec::from_iter(addresses.map(|address| (site.clone(), address)))
+    });
+    join_all(lookups).await.concat()
+}
+
+/// Returns the gateways of the robot's cell that claim a grant for its key.
+fn list_claimants(results: &LookupResults, task: &SetupTask<'_>) -> Vec<SocketAddr> {
+    let expected = (
+        Some(task.key.get_key_hash()),
+        task.get_trust_bundle().cluster,
+    );
+    let claims =
+        (results.iter()).filter(|(_, result)| (result.key_hash, result.cluster) == expected);
     claims.map(|(gateway, _)| *gateway).collect()
 }
 
