@@ -586,6 +586,12 @@ impl Agent {
 
     fn build_status(&self, now: MonotonicTime) -> Status {
         let Update { motion, peers, .. } = self.build_state(now);
+        // The grant can arrive while the setup task waits for a gateway.
+        let mut setup = self.setup.clone();
+        setup
+            .join_state
+            .take_if(|_| self.robot.get_grant().is_some());
+        setup.is_waiting_for_approval = setup.join_state == Some(crate::JoinState::Waiting);
         Status {
             motion,
             observe_only: self.reporter.is_observe_only,
@@ -602,7 +608,7 @@ impl Agent {
                 .as_ref()
                 .or(self.site_storage_error.as_ref())
                 .cloned(),
-            setup: self.setup.clone().into(),
+            setup: setup.into(),
             detections: self.scans.build_status().map(Box::new),
             peers,
         }

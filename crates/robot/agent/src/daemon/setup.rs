@@ -162,8 +162,7 @@ impl SetupTask<'_> {
 
     fn publish_status(&self, join_state: Option<JoinState>) {
         let agent = &mut *self.agent.lock();
-        agent.setup.join_state = join_state.filter(|_| agent.robot.get_grant().is_none());
-        agent.setup.is_waiting_for_approval = agent.setup.join_state == Some(JoinState::Waiting);
+        agent.setup.join_state = join_state;
         agent.setup.directory_version = self.site_state.get_directory().version;
     }
 }
