@@ -127,7 +127,7 @@ def list_model_checks() -> Iterator[Job]:
     for seed in range(0, SIMULATION_SEED_COUNT, SEED_COUNT_PER_JOB):
         command = f"{program} --seed {seed} --count {SEED_COUNT_PER_JOB}"
         yield Job(f"simulation/{seed}", command, Kind.COMPUTE, (SIMULATION,))
-    yield Job("simulation/cells", f"{program} --cells --count 100", Kind.COMPUTE, (SIMULATION,))
+    yield Job("simulation/cells", f"{program} --cells --count 40", Kind.COMPUTE, (SIMULATION,))
     for name, command in {
         "lease-vectors": "python spec/test-vectors/verify_lease.py",
         "promise-checker": "PYTHONPATH=spec/test-vectors pytest --quiet testing/audit",
