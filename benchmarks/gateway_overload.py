@@ -13,7 +13,7 @@ from pathlib import Path
 
 SCENARIO = Path(__file__).parent.parent / "scenarios/scale/gateway-overload.toml"
 # The duration in seconds and the share of the core, from the first gateway's kill on.
-PHASES = [(6, 1.0), (8, 0.5), (8, 0.25)]
+PHASES = [(6, 1.0), (8, 0.5), (7, 1.0), (8, 0.25)]
 PERIOD_S = 0.004
 
 
@@ -28,13 +28,19 @@ def wait_for_gateways(runner: subprocess.Popen[bytes], count: int) -> list[int]:
 
 
 def limit_cpu_share(pid: int, duration_s: float, share: float) -> None:
-    end = time.monotonic() + duration_s
-    while time.monotonic() < end:
+    """Longer pauses take back the time that late wake-ups of this script give the gateway."""
+    cpu_clock = ~pid << 3 | 2  # What clock_getcpuclockid(3) returns on Linux.
+    start, initial_cpu_s = time.monotonic(), time.clock_gettime(cpu_clock)
+    while time.monotonic() < start + duration_s:
         time.sleep(PERIOD_S * share)
         if share < 1:
             os.kill(pid, signal.SIGSTOP)
-            time.sleep(PERIOD_S * (1 - share))
+            excess_s = (
+                start + (time.clock_gettime(cpu_clock) - initial_cpu_s) / share - time.monotonic()
+            )
+            time.sleep(max(excess_s, PERIOD_S * (1 - share)))
             os.kill(pid, signal.SIGCONT)
+    print(f"{share=} used={(time.clock_gettime(cpu_clock) - initial_cpu_s) / duration_s:.2f}")
 
 
 def main() -> int:

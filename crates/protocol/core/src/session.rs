@@ -19,8 +19,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::admission::{AccessPointId, QueueDelay, RadioAdvice, RadioReport, Shedding};
 pub use self::delivery::{Delivery, DeliveryItem, Schedule};
 pub use self::envelope::{
-    Destination, EncodedItems, REQUEST_BODY_SIZE_MAX, SessionHeader, SessionId, SessionKey,
-    SessionTag, decode_unverified_reply, decode_unverified_request, find_forwarded_bytes,
+    Destination, EncodedItems, REQUEST_BODY_SIZE_MAX, RequestKind, SessionHeader, SessionId,
+    SessionKey, SessionTag, decode_unverified_reply, decode_unverified_request,
+    find_forwarded_bytes,
 };
 pub use self::forwarding::{Forwarding, ForwardingBuffer};
 pub use self::handshake::{HandshakeReply, Hello, Welcome};
@@ -37,6 +38,8 @@ use crate::radio::Request;
 /// The most indexes in [`LeaseRequest::contact_grants`] that a gateway serves: a robot's limit of contacts.
 pub const CONTACT_GRANT_COUNT_MAX: usize = 256;
 
+const SYNC_TYPE: u8 = 0x06;
+const CONTACTS_TYPE: u8 = 0x1c;
 const DELIVERY_TYPE: u8 = 0x49;
 
 /// What a robot sends in a session.
@@ -49,9 +52,9 @@ pub enum SessionRequest {
     /// [`GatewayMessage`](crate::radio::GatewayMessage)s.
     Object(Request) = 0x00,
     /// The reply, if any, is a [`SessionReply::Delivery`].
-    Sync(Sync) = 0x06,
+    Sync(Sync) = SYNC_TYPE,
     /// Reports contacts. The reply is [`SessionReply::ContactsStored`].
-    Contacts(ContactReport) = 0x1c,
+    Contacts(ContactReport) = CONTACTS_TYPE,
 }
 
 /// What a gateway sends in a session.

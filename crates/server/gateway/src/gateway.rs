@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use qlease_config::UdpConfig;
 use qlease_core::exposure::{AgeRange, WitnessRecord};
@@ -141,16 +140,37 @@ impl Gateway {
         }
     }
 
-    /// Reports how long the next `datagram_count` datagrams have waited, from which the gateway detects an overload.
-    pub fn record_queue_delay(
+    /// Adds a datagram from `source` to the backlog, for a driver that models the gateway's CPU time.
+    pub fn queue_datagram(
         &mut self,
         now: MonotonicTime,
-        queue_delay: Duration,
-        datagram_count: u32,
+        source: impl Into<AddressPair>,
+        datagram: &[u8],
     ) {
         self.responder
-            .overload
-            .record_batch(now, queue_delay, datagram_count);
+            .backlog
+            .push_datagram(now, source.into(), datagram);
+    }
+
+    /// Returns whether [`Self::serve_backlog`] has work.
+    pub fn has_backlog(&self) -> bool {
+        !self.responder.backlog.is_empty()
+    }
+
+    /// Answers at most `count_max` datagrams of the backlog into `outbox`. The result includes those that are shed.
+    pub fn serve_backlog(
+        &mut self,
+        now: MonotonicTime,
+        count_max: usize,
+        outbox: &mut Outbox,
+    ) -> Vec<Outcome> {
+        let mut outcomes = Vec::new();
+        self.responder
+            .serve_backlog(now, &self.catalog, count_max, outbox, |outcome| {
+                outcomes.push(outcome)
+            });
+        self.forward_nonces();
+        outcomes
     }
 
     /// Answers one datagram from `source` into `outbox`.
@@ -164,10 +184,14 @@ impl Gateway {
         let outcome =
             self.responder
                 .handle_datagram(now, &self.catalog, source.into(), datagram, outbox);
+        self.forward_nonces();
+        outcome
+    }
+
+    fn forward_nonces(&mut self) {
         for nonce in self.responder.drain_nonces() {
             self.subscriber.queue_nonce(nonce);
         }
-        outcome
     }
 
     /// Runs the timers that are due, and writes deliveries and time replies into `outbox`.

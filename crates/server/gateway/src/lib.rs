@@ -11,6 +11,7 @@
 //! on each UDP thread, so that signature verification never delays a renewal.
 
 mod address_pair;
+mod backlog;
 mod catalog;
 mod contact_history;
 mod contact_query;

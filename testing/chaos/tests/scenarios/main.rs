@@ -10,6 +10,7 @@ mod faulty_gateway;
 mod field;
 mod field_misses;
 mod field_runs;
+mod gateway_overload;
 mod harness;
 mod instruments;
 mod known_failures;

@@ -8,8 +8,8 @@ use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
 use super::{
-    DELIVERY_TYPE, DeliveryItem, ForwardingTag, RelayTimestamp, SessionReply, SessionRequest,
-    TaggedProofSet, Welcome,
+    CONTACTS_TYPE, DELIVERY_TYPE, DeliveryItem, ForwardingTag, RelayTimestamp, SYNC_TYPE,
+    SessionReply, SessionRequest, TaggedProofSet, Welcome,
 };
 use crate::codec::{self, DecodeError};
 use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
@@ -44,6 +44,35 @@ pub fn decode_unverified_request(
 /// Decodes a gateway's datagram. The caller passes it to [`SessionKey::verify_datagram`].
 pub fn decode_unverified_reply(datagram: &[u8]) -> Result<SessionReply, DecodeError> {
     decode_body(DatagramType::SessionReply, datagram)
+}
+
+/// What a robot's datagram asks for, as far as its first bytes show.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    /// A [`SessionRequest::Object`], or a sync that gets a reply.
+    Renewal,
+    /// A sync of [`SyncKind::Extra`](super::SyncKind::Extra).
+    ExtraSync,
+    /// A [`SessionRequest::Contacts`].
+    Contacts,
+}
+
+impl RequestKind {
+    /// Classifies a [`DatagramType::SessionRequest`] without decoding it. Returns `None` if it has no body.
+    #[inline]
+    pub fn from_datagram(datagram: &[u8]) -> Option<Self> {
+        const EXTRA: u8 = 0;
+        Some(
+            match *datagram
+                .get(2 + size_of::<SessionHeader>()..)?
+                .first_chunk()?
+            {
+                [SYNC_TYPE, EXTRA] => Self::ExtraSync,
+                [CONTACTS_TYPE, _] => Self::Contacts,
+                _ => Self::Renewal,
+            },
+        )
+    }
 }
 
 /// Returns the encoding of `proofs` in `datagram`, the sync from which they were decoded.
@@ -318,15 +347,54 @@ mod tests {
     use super::*;
 
     #[test]
-    fn session_id_is_read_only_from_a_request() {
+    fn request_kind_matches_the_decoded_request() {
+        use super::super::{Sync, SyncKind};
+        use crate::exposure::{Completeness, ContactReport};
+
         let key = SessionKey::new(&[1; 32]);
-        let header = SessionHeader {
+        let create_sync = |kind| {
+            SessionRequest::Sync(Sync {
+                kind,
+                ..Sync::default()
+            })
+        };
+        let report = ContactReport {
+            report_id: 0,
+            age_ms: 0,
+            duration_ms: 0,
+            completeness: Completeness::Complete,
+            contacts: Default::default(),
+        };
+        for (request, expected) in [
+            (create_sync(SyncKind::Extra), RequestKind::ExtraSync),
+            (create_sync(SyncKind::Poll), RequestKind::Renewal),
+            (create_sync(SyncKind::Scheduled), RequestKind::Renewal),
+            (
+                create_sync(SyncKind::Retry { delay_ms: 0 }),
+                RequestKind::Renewal,
+            ),
+            (SessionRequest::Contacts(report), RequestKind::Contacts),
+        ] {
+            let datagram = key.encode_request(create_header(&key), &request);
+            assert_eq!(RequestKind::from_datagram(&datagram), Some(expected));
+            assert_eq!(RequestKind::from_datagram(&datagram[..35]), None);
+        }
+    }
+
+    fn create_header(key: &SessionKey) -> SessionHeader {
+        SessionHeader {
             session_id: key.get_id(),
             instance_id: 2,
             sequence: 3,
             cookie: Cookie::default(),
             destination: Destination::default(),
-        };
+        }
+    }
+
+    #[test]
+    fn session_id_is_read_only_from_a_request() {
+        let key = SessionKey::new(&[1; 32]);
+        let header = create_header(&key);
         let body = SessionRequest::Sync(Default::default());
         let (request, mut reply) = (key.encode_request(header, &body), Vec::new());
         key.encode_reply(&SessionReply::Delivery(Default::default()), &mut reply);

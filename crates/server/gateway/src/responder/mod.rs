@@ -8,7 +8,6 @@ mod discovery;
 mod documents;
 mod grants;
 mod lease;
-mod overload;
 mod reply;
 mod session;
 mod sources;
@@ -16,6 +15,7 @@ mod sync;
 mod time;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use qlease_config::UdpConfig;
 use qlease_core::radio::{
@@ -26,10 +26,10 @@ use qlease_core::{DatagramType, GrantIndex, MonotonicTime, TimeNonce};
 
 pub(crate) use self::cookie::COOKIE_LIFETIME_MAX;
 use self::cookie::{CookieKey, CookieStatus};
-use self::overload::{OverloadDetector, Priority};
 use self::reply::Reply;
 use self::sources::{SourceKey, SourceTable};
 use self::time::TimeService;
+use crate::backlog::Backlog;
 use crate::catalog::Catalog;
 use crate::contact_history::ContactHistory;
 use crate::forwarder::Forwarder;
@@ -77,7 +77,9 @@ pub(crate) struct Responder {
     /// The encoded object of the current request. Reused to avoid an allocation.
     object_buffer: Vec<u8>,
     pub(crate) pause_detector: PauseDetector,
-    pub(crate) overload: OverloadDetector,
+    pub(crate) backlog: Backlog,
+    /// How long the current datagram has waited at this gateway.
+    queue_delay: Duration,
 }
 
 impl Responder {
@@ -91,8 +93,35 @@ impl Responder {
             status_table,
             object_buffer: Vec::new(),
             pause_detector: PauseDetector::default(),
-            overload: OverloadDetector::default(),
+            backlog: Backlog::default(),
+            queue_delay: Duration::ZERO,
         }
+    }
+
+    /// Serves at most `count_max` datagrams of the backlog, and passes each outcome to `record_outcome`.
+    pub(crate) fn serve_backlog(
+        &mut self,
+        now: MonotonicTime,
+        catalog: &Catalog,
+        count_max: usize,
+        outbox: &mut Outbox,
+        mut record_outcome: impl FnMut(Outcome),
+    ) {
+        let batch = self.backlog.take_batch(now, count_max);
+        (0..self.backlog.take_shed_count()).for_each(|_| record_outcome(Outcome::Shed));
+        let sessions = &self.status_table.sessions;
+        sessions.prefetch_sessions(batch.iter().map(|datagram| &*datagram.bytes));
+        for datagram in batch {
+            self.queue_delay = now.saturating_duration_since(datagram.arrival_time);
+            record_outcome(self.handle_datagram(
+                now,
+                catalog,
+                datagram.source,
+                &datagram.bytes,
+                outbox,
+            ));
+        }
+        self.queue_delay = Duration::ZERO;
     }
 
     pub(crate) fn handle_datagram(
@@ -148,14 +177,15 @@ impl Responder {
     ) {
         self.time
             .send_ready_replies(now, catalog, &mut self.sources, outbox);
-        self.status_table
-            .sessions
-            .send_due_deliveries(&mut DeliveryContext {
+        self.status_table.sessions.send_due_deliveries(
+            &mut DeliveryContext {
                 now,
                 catalog,
                 queue: &mut self.deliveries,
                 outbox,
-            });
+            },
+            self.backlog.sheds_pushes(now),
+        );
         self.forwarder
             .handle_timeout(now, &self.status_table.forwarding_targets, outbox);
     }
@@ -170,8 +200,6 @@ impl Responder {
     ) -> Result<Outcome, Outcome> {
         let RobotMessage::Request(request) =
             RobotMessage::decode(datagram).map_err(|_| Outcome::Malformed)?;
-        self.overload
-            .admit_request(Priority::from_query(&request.query))?;
         let reply = Reply {
             destination,
             source: SourceKey::Address(destination.remote),

@@ -9,7 +9,6 @@ use qlease_core::session::{
 };
 
 use super::cookie::CookieStatus;
-use super::overload::Priority;
 use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
@@ -28,7 +27,6 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
-        self.overload.admit_request(Priority::Proofs)?;
         let hello = Hello::decode(datagram).map_err(|_| Outcome::Malformed)?;
         let reply = Reply {
             destination,
@@ -53,22 +51,8 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
-        let (header, mut request) =
+        let (header, request) =
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
-        self.overload
-            .admit_request(Priority::from_request(&request))?;
-        // The empty set still shows the robot's primary, without which its inbox would be pushed.
-        if self
-            .overload
-            .admit_request(Priority::RenewalProofs)
-            .is_err()
-            && let SessionRequest::Sync(Sync {
-                proofs: Some(tagged),
-                ..
-            }) = &mut request
-        {
-            (tagged.tags, tagged.set.pose, tagged.set.proofs) = Default::default();
-        }
         let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;
         let result = self.status_table.sessions.authenticate_datagram(
@@ -81,7 +65,7 @@ impl Responder {
                 matches!(&request, SessionRequest::Sync(sync) if reads_inbox(sync)),
             ),
         );
-        let sender = result.map_err(|error| {
+        let mut sender = result.map_err(|error| {
             if error == AuthenticationError::UnknownSession {
                 let request_id = header.session_id.to_request_id();
                 reply.send_message(&HandshakeReply::UnknownSession { request_id }, outbox);
@@ -94,6 +78,7 @@ impl Responder {
             self.send_cookie(now, reply, true, outbox);
         }
         reply.source = SourceKey::Session(header.session_id, sender.route.index);
+        sender.overload_advice = self.backlog.get_advice(now, self.queue_delay);
         let route_count = sender.route.route_count;
         match request {
             SessionRequest::Sync(sync) => {

@@ -7,7 +7,6 @@ use qlease_core::session::{
 };
 
 use super::lease::{report_stall, should_fail_over};
-use super::overload::Priority;
 use super::reply::Reply;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
@@ -105,7 +104,6 @@ impl Responder {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<Outcome, Outcome> {
-        self.overload.admit_request(Priority::RenewalProofs)?;
         let forwarding = Forwarding::decode(datagram).ok_or(Outcome::Malformed)?;
         let table = &self.status_table;
         if table

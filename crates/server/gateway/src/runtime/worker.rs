@@ -26,6 +26,9 @@ use crate::responder::Responder;
 /// it, and the sender on a shared host, more than the datagram itself.
 const COALESCING_DELAY: Duration = Duration::from_micros(500);
 
+/// The most batches that are read for each that is served, so that a flood takes at most half of the time.
+const RECEIVED_BATCH_COUNT_MAX: usize = 8;
+
 #[derive(Debug)]
 struct Signal {
     event: EventFd,
@@ -64,6 +67,8 @@ impl WorkerHandle {
                     nonces,
                     signal,
                     outbox: Outbox::default(),
+                    batch_size: config.batch_size,
+                    drained_at: MonotonicTime::ZERO,
                 };
                 drop(result_sender.send(worker.run()));
             })?;
@@ -91,17 +96,21 @@ struct Worker {
     nonces: mpsc::Sender<TimeNonce>,
     signal: Arc<Signal>,
     outbox: Outbox,
+    batch_size: usize,
+    /// When the socket was last empty.
+    drained_at: MonotonicTime,
 }
 
 impl Worker {
     fn run(mut self) -> io::Result<()> {
         let mut is_busy = false;
         while !self.signal.is_stopped.load(Ordering::Acquire) {
-            let deadline = self.process_batch()?;
-            if self.socket.is_batch_full() {
+            let has_received = self.fill_backlog()?;
+            let deadline = self.serve_batch();
+            if !self.responder.backlog.is_empty() || self.socket.is_batch_full() {
                 continue;
             }
-            if is_busy && self.socket.iter_batch().next().is_some() {
+            if is_busy && has_received {
                 std::thread::sleep(COALESCING_DELAY);
             } else {
                 let start = Instant::now();
@@ -112,28 +121,42 @@ impl Worker {
         Ok(())
     }
 
+    /// Moves the socket's datagrams to the backlog, and returns whether there were any.
+    fn fill_backlog(&mut self) -> io::Result<bool> {
+        let mut has_received = false;
+        for _ in 0..RECEIVED_BATCH_COUNT_MAX {
+            self.socket.receive_batch()?;
+            let now = read_monotonic_time();
+            // The socket's timestamps follow the wall clock, which can step.
+            let arrival_time = (now - self.socket.measure_queue_delay()).max(self.drained_at);
+            for (source, datagram) in self.socket.iter_batch() {
+                self.responder
+                    .backlog
+                    .push_datagram(arrival_time, source, datagram);
+                has_received = true;
+            }
+            if !self.socket.is_batch_full() {
+                self.drained_at = now;
+                break;
+            }
+        }
+        Ok(has_received)
+    }
+
     /// Answers one batch and returns the responder's next timeout. No system call runs under the
     /// catalog's lock.
-    fn process_batch(&mut self) -> io::Result<Option<MonotonicTime>> {
-        self.socket.receive_batch()?;
-        let datagrams = self.socket.iter_batch();
+    fn serve_batch(&mut self) -> Option<MonotonicTime> {
         let mut counts = OutcomeCounts::default();
         let catalog = self.shared.catalog.read();
         let now = read_monotonic_time();
         self.responder.pause_detector.record_tick(now);
-        self.responder.overload.record_batch(
+        self.responder.serve_backlog(
             now,
-            self.socket.measure_queue_delay(),
-            datagrams.clone().count() as u32,
+            &catalog,
+            self.batch_size,
+            &mut self.outbox,
+            |outcome| counts[outcome as usize] += 1,
         );
-        let sessions = &self.shared.status_table.sessions;
-        sessions.prefetch_sessions(datagrams.clone().map(|(_, datagram)| datagram));
-        for (source, datagram) in datagrams {
-            let outcome =
-                self.responder
-                    .handle_datagram(now, &catalog, source, datagram, &mut self.outbox);
-            counts[outcome as usize] += 1;
-        }
         self.responder
             .handle_timeout(now, &catalog, &mut self.outbox);
         let deadline = self.responder.poll_timeout(&catalog);
@@ -148,7 +171,7 @@ impl Worker {
             // A robot whose nonce does not fit the queue retries.
             let _ = self.nonces.try_send(nonce);
         }
-        Ok(deadline)
+        deadline
     }
 
     /// Waits for a datagram, a wake-up or `deadline`, for at most [`TICK_INTERVAL`].

@@ -147,7 +147,9 @@ impl RobotAdmission {
         sync: &Sync,
     ) -> bool {
         let now = context.now;
-        let delay = self.measure_delay(now, sender, sync);
+        // The gateway's own queue is no sample of the radio, and ends as soon as the CPU time suffices.
+        let gateway_delay = sender.overload_advice.queue_delay.to_duration();
+        let delay = (self.measure_delay(now, sender, sync)).saturating_sub(2 * gateway_delay);
         let sample = self.path.subtract_path_delay(
             sync.kind,
             delay,
@@ -197,8 +199,8 @@ impl RobotAdmission {
         access_point.set_paused(slot, shedding >= Shedding::Proofs);
         let queue_delay = peak_delay.max(estimate.get_delay().min(delay_max));
         self.advice = RadioAdvice {
-            shedding,
-            queue_delay: QueueDelay::new(queue_delay),
+            shedding: shedding.max(sender.overload_advice.shedding),
+            queue_delay: QueueDelay::new(queue_delay + gateway_delay),
         };
 
         let delay = self
@@ -206,7 +208,7 @@ impl RobotAdmission {
             .map_or(Duration::ZERO, |uplink| 2 * uplink.excess);
         let is_premature = matches!(sync.kind, SyncKind::Retry { .. })
             && (sync.lease.as_ref()).is_some_and(|lease| lease.selection == Selection::Nothing)
-            && delay.min(4 * peak_delay) >= QUEUE_DELAY_MIN
+            && delay.min(4 * (peak_delay + gateway_delay)) >= QUEUE_DELAY_MIN
             && now < self.served_at + delay;
         if !is_premature && sync.kind != SyncKind::Extra {
             self.served_at = now;

@@ -474,6 +474,11 @@ impl Mailbox {
         self.held_reply.take()
     }
 
+    /// Cancels the next push unless it has a notice or a step of a key exchange, and returns whether it did.
+    pub(super) fn try_cancel_push(&mut self) -> bool {
+        self.items.is_empty() && self.notices.is_empty() && self.push_deadline.take().is_some()
+    }
+
     /// Returns when the next delivery is due.
     pub(super) fn get_deadline(&self) -> Option<MonotonicTime> {
         let repeat_time = (self.notices.iter().rfind(|notice| notice.is_repeated))

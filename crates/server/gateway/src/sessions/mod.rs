@@ -260,7 +260,8 @@ impl SessionTable {
             .min()
     }
 
-    pub(crate) fn send_due_deliveries(&self, context: &mut DeliveryContext) {
+    /// If the thread `sheds_pushes`, proofs and grants wait for the replies to their recipients.
+    pub(crate) fn send_due_deliveries(&self, context: &mut DeliveryContext, sheds_pushes: bool) {
         let (now, directory) = (context.now, self.directory.read());
         self.queue_notices(&directory, context);
         notices::review_notices(&directory, context);
@@ -285,7 +286,9 @@ impl SessionTable {
                 if is_due(mailbox.get_reply_deadline()) {
                     let reply = mailbox.take_held_reply().map(|reply| *reply);
                     session.send_deliveries(context, reply);
-                } else if is_due(mailbox.get_deadline()) {
+                } else if is_due(mailbox.get_deadline())
+                    && !(sheds_pushes && mailbox.try_cancel_push())
+                {
                     session.send_deliveries(context, None);
                 }
                 session.queue_deadline(context.queue);

@@ -6,7 +6,9 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{EncodedItems, RelayTimestamp, SessionHeader, SessionKey, Sync};
+use qlease_core::session::{
+    EncodedItems, RadioAdvice, RelayTimestamp, SessionHeader, SessionKey, Sync,
+};
 use qlease_core::status::Report;
 use qlease_core::{Digest, Grant, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
@@ -51,6 +53,8 @@ pub(crate) struct Sender {
     pub(super) address: AddressPair,
     pub(crate) route: RouteShare,
     deferral_limit: Option<RelayTimestamp>,
+    /// What the robot is to omit because this gateway lacks CPU time.
+    pub(crate) overload_advice: RadioAdvice,
 }
 
 impl Sender {
@@ -233,6 +237,7 @@ impl Session {
             address,
             route,
             deferral_limit: self.admission.find_deferral_limit(now),
+            overload_advice: RadioAdvice::default(),
         })
     }
 

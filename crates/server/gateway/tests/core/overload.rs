@@ -1,89 +1,129 @@
-//! What a gateway sheds while its socket has a backlog.
-
-use std::time::Duration;
+//! What a gateway serves, sheds and advises while it has a backlog.
 
 use qlease_core::radio::Selection;
-use qlease_core::session::{LeaseRequest, ProofKind, SyncKind};
+use qlease_core::session::{DeliveryItem, LeaseRequest, ProofKind, Shedding, SyncKind};
 use qlease_gateway::Outcome;
 
 use crate::harness::TestRobot;
 use crate::scripted_fleet::{ScriptedFleet, create_lease_request, create_proof_item};
 
-/// Reports `delay_ms` and `batch_size` every 10 ms for `duration_ms`.
-fn report_backlog(fleet: &mut ScriptedFleet, (delay_ms, batch_size): (u64, u32), duration_ms: u64) {
-    for _ in 0..duration_ms / 10 {
-        fleet.run_timers(10);
-        let harness = &mut fleet.harness;
-        harness.gateway.record_queue_delay(
-            harness.now,
-            Duration::from_millis(delay_ms),
-            batch_size,
-        );
+/// Robot 0 gets the proofs of the extra syncs.
+fn queue_sync(fleet: &mut ScriptedFleet, robot: u32, kind: SyncKind) {
+    let is_extra = kind == SyncKind::Extra;
+    let mut sync = fleet.create_sync(
+        robot,
+        is_extra.then(|| create_proof_item(0, ProofKind::Retransmission)),
+    );
+    sync.kind = kind;
+    sync.lease = (!is_extra).then(|| LeaseRequest {
+        selection: Selection::Nothing,
+        ..create_lease_request(&TestRobot::new(robot))
+    });
+    fleet.queue_sync(robot, sync);
+}
+
+/// Serves the backlog one datagram at a time, and returns the recipients of the deliveries in order.
+fn list_recipients(fleet: &mut ScriptedFleet) -> Vec<u32> {
+    let mut recipients = Vec::new();
+    while fleet.harness.gateway.has_backlog() {
+        fleet.serve_backlog(1);
+        recipients.extend(fleet.take_deliveries(0).iter().map(|(robot, _)| *robot));
+    }
+    recipients
+}
+
+/// Keeps an extra sync late for `duration_ms`, and returns the advice in the last reply to robot 1.
+fn run_backlog(fleet: &mut ScriptedFleet, duration_ms: u64, is_late: bool) -> Shedding {
+    let mut shedding = Shedding::Nothing;
+    for _ in 0..duration_ms / 60 {
+        queue_sync(fleet, 2, SyncKind::Extra);
+        fleet.serve_backlog(if is_late { 0 } else { usize::from(u8::MAX) });
+        fleet.take_deliveries(60);
+        queue_sync(fleet, 1, SyncKind::Scheduled);
+        fleet.serve_backlog(1);
+        let deliveries = fleet.take_deliveries(0);
+        let (_, reply) = deliveries.iter().find(|(robot, _)| *robot == 1).unwrap();
+        let levels = reply.items.iter().map(|item| match item {
+            DeliveryItem::Schedule(schedule) => schedule.radio.shedding,
+            _ => Shedding::Nothing,
+        });
+        shedding = levels.max().unwrap();
+    }
+    shedding
+}
+
+#[test]
+fn late_backlog_is_served_by_priority_and_newest_first() {
+    for (delay_ms, expected) in [(40, [0, 2, 3, 4]), (60, [4, 3, 2, 0]), (500, [4, 3, 2, 0])] {
+        let mut fleet = ScriptedFleet::with_primary(5);
+        fleet.run_timers(1000);
+        let kinds = [
+            SyncKind::Extra,
+            SyncKind::Scheduled,
+            SyncKind::Retry { delay_ms: 0 },
+            SyncKind::Poll,
+        ];
+        (1..)
+            .zip(kinds)
+            .for_each(|(robot, kind)| queue_sync(&mut fleet, robot, kind));
+        fleet.run_timers(delay_ms);
+        assert_eq!(list_recipients(&mut fleet), expected, "delay_ms {delay_ms}");
     }
 }
 
-/// Returns whether robot 0 is served with an extra sync, one between renewals, a renewal's proof, and the renewal.
-fn list_served_requests(fleet: &mut ScriptedFleet) -> [bool; 4] {
-    let lease = create_lease_request(&TestRobot::new(0));
-    let mut send_sync = |kind, selection: Option<Selection>| {
-        let mut sync = fleet.create_sync(0, [create_proof_item(1, ProofKind::Retransmission)]);
-        (sync.kind, sync.lease) = (
-            kind,
-            selection.map(|selection| LeaseRequest {
-                selection,
-                ..lease.clone()
-            }),
-        );
-        let outcome = fleet.send_sync(0, sync);
-        (
-            outcome,
-            fleet
-                .take_deliveries(0)
-                .iter()
-                .any(|(recipient, _)| *recipient == 1),
-        )
-    };
-    let (_, is_extra_served) = send_sync(SyncKind::Extra, None);
-    let (_, is_intermediate_served) = send_sync(SyncKind::Scheduled, Some(Selection::Nothing));
-    let (outcome, has_proof) = send_sync(SyncKind::Scheduled, Some(Selection::All));
-    [
-        is_extra_served,
-        is_intermediate_served,
-        has_proof,
-        outcome == Outcome::Lease,
+#[test]
+fn syncs_of_a_past_period_are_shed_without_work() {
+    let mut fleet = ScriptedFleet::with_primary(3);
+    for robot in [1, 2] {
+        queue_sync(&mut fleet, robot, SyncKind::Scheduled);
+        fleet.run_timers(600);
+    }
+    assert_eq!(fleet.serve_backlog(1), [Outcome::Shed, Outcome::Lease]);
+    fleet.assert_deliveries(0, &["2: Summary"]);
+}
+
+#[test]
+fn flood_of_extra_syncs_is_bounded_and_displaces_no_renewal() {
+    let mut fleet = ScriptedFleet::with_primary(3);
+    queue_sync(&mut fleet, 1, SyncKind::Scheduled);
+    (0..100_000).for_each(|_| queue_sync(&mut fleet, 2, SyncKind::Extra));
+    let outcomes = fleet.serve_backlog(1);
+    assert_eq!(outcomes.last(), Some(&Outcome::Lease));
+    assert!(outcomes.len() > 30_000, "{} outcomes", outcomes.len());
+}
+
+#[test]
+fn only_a_lasting_backlog_sheds_extra_syncs_and_only_while_it_lasts() {
+    let mut fleet = ScriptedFleet::with_primary(3);
+    for (step, (duration_ms, is_late, expected)) in [
+        (200, true, Shedding::Nothing),
+        (120, false, Shedding::Nothing),
+        (400, true, Shedding::ExtraSyncs),
+        (120, false, Shedding::Precautions),
+        (60, true, Shedding::ExtraSyncs),
+        (1600, false, Shedding::Nothing),
     ]
-}
-
-#[test]
-fn lasting_backlog_sheds_renewals_last_and_its_end_ends_the_shedding() {
-    // With a delay of 25 ms, the queue has two batches.
-    for (delay_ms, batch_size, shed_count) in [
-        (2000, 32, 0),
-        (25, 1000, 0),
-        (25, 1500, 1),
-        (25, 2000, 2),
-        (25, 2500, 3),
-        (25, 3500, 4),
-    ] {
-        let mut fleet = ScriptedFleet::new(2);
-        report_backlog(&mut fleet, (delay_ms, batch_size), 300);
-        let expected = [0, 1, 2, 3].map(|index| index >= shed_count);
+    .into_iter()
+    .enumerate()
+    {
         assert_eq!(
-            list_served_requests(&mut fleet),
+            run_backlog(&mut fleet, duration_ms, is_late),
             expected,
-            "batches of {batch_size} after {delay_ms} ms"
+            "step {step}"
         );
-        report_backlog(&mut fleet, (0, 1), 10);
-        assert_eq!(list_served_requests(&mut fleet), [true; 4]);
     }
 }
 
 #[test]
-fn backlog_of_a_pause_is_served_in_full() {
-    let mut fleet = ScriptedFleet::new(2);
-    for _ in 0..3 {
-        report_backlog(&mut fleet, (1000, 1000), 200);
-        assert_eq!(list_served_requests(&mut fleet), [true; 4]);
-        report_backlog(&mut fleet, (0, 1), 10);
-    }
+fn overload_defers_pushed_proofs_to_the_next_reply_but_no_notice() {
+    let mut fleet = ScriptedFleet::with_primary(5);
+    run_backlog(&mut fleet, 400, true);
+    queue_sync(&mut fleet, 1, SyncKind::Scheduled);
+    fleet.take_deliveries(60);
+    fleet.send_proof(4, 3, ProofKind::Retransmission);
+    fleet.assert_deliveries(10, &[]);
+    fleet.send_kind(3, SyncKind::Scheduled);
+    fleet.assert_deliveries(0, &["3: Retransmission 4"]);
+    fleet.harness.revoke_grants(0..1);
+    fleet.assert_deliveries(10, &["0: Removed 0 v2"]);
 }

@@ -140,6 +140,24 @@ impl ScriptedFleet {
         (outcome, self.receive_datagrams(&outbox))
     }
 
+    /// Adds `sync` to the gateway's backlog.
+    pub(crate) fn queue_sync(&mut self, index: u32, sync: Sync) {
+        let datagram = self.encode_request(index, &SessionRequest::Sync(sync));
+        let harness = &mut self.harness;
+        harness
+            .gateway
+            .queue_datagram(harness.now, create_address(index), &datagram);
+    }
+
+    pub(crate) fn serve_backlog(&mut self, count_max: usize) -> Vec<Outcome> {
+        let (harness, mut outbox) = (&mut self.harness, Outbox::default());
+        let outcomes = harness
+            .gateway
+            .serve_backlog(harness.now, count_max, &mut outbox);
+        self.receive_datagrams(&outbox);
+        outcomes
+    }
+
     pub(crate) fn send_request(&mut self, index: u32, request: &SessionRequest) -> Outcome {
         let datagram = self.encode_request(index, request);
         self.send_datagram(index, &datagram).0

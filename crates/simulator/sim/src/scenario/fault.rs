@@ -8,7 +8,7 @@ use super::Attack;
 use crate::time::RunTime;
 
 /// The values of `kind` that [`FaultKind`] parses. Others belong to an [`crate::Extension`].
-pub(crate) const BUILT_IN_KINDS: [&str; 12] = [
+pub(crate) const BUILT_IN_KINDS: [&str; 13] = [
     "kill",
     "pause",
     "restart_all",
@@ -19,6 +19,7 @@ pub(crate) const BUILT_IN_KINDS: [&str; 12] = [
     "crowd_robots",
     "isolate_robots",
     "limit_radio",
+    "limit_gateways",
     "impostor",
     "external",
 ];
@@ -106,6 +107,14 @@ pub enum FaultKind {
         site: Option<String>,
         /// The part that remains.
         capacity_percent: f64,
+    },
+    /// Leaves gateways only some CPU time, which a model of their costs consumes. It needs virtual time.
+    LimitGateways {
+        /// The affected gateways.
+        #[serde(default)]
+        gateway: GatewaySelector,
+        /// The CPU time of each, for each robot of its site.
+        cpu_us_per_robot_s: f64,
     },
     /// Revokes robots, which then try to be taken for admitted ones. It needs a `motion` table.
     Impostor {

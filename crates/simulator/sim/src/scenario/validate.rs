@@ -265,6 +265,20 @@ impl Scenario {
             check_range("mean_count", *mean_count, 0.0..=100.0)?;
             return self.validate_robot_selector(robots);
         }
+        if let FaultKind::LimitGateways {
+            gateway,
+            cpu_us_per_robot_s,
+        } = &fault.kind
+        {
+            if !self.virtual_time {
+                return Err(ScenarioError::new(
+                    "kind",
+                    "`limit_gateways` needs virtual_time = true",
+                ));
+            }
+            check_range("cpu_us_per_robot_s", *cpu_us_per_robot_s, 1.0..=1e6)?;
+            return self.validate_gateway_selector(gateway);
+        }
         if let FaultKind::LimitRadio {
             site,
             capacity_percent,

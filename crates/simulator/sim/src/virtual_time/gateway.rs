@@ -7,6 +7,7 @@ use qlease_core::{ReplicaId, SiteId, TrustBundle, codec};
 use qlease_gateway::{Gateway, Outbox};
 
 use super::network::{Endpoint, Event};
+use super::processor::Processor;
 use super::server::{Input, Server, Step};
 use crate::error::SimError;
 use crate::fleet::Datagram;
@@ -30,6 +31,7 @@ pub(super) struct VirtualGateway {
     address: SocketAddr,
     forwarding_addresses: Vec<SocketAddr>,
     pub(super) multicast_group: Option<MulticastGroup>,
+    pub(super) processor: Processor,
     bundle: TrustBundle,
     /// Stands for the key file. It is the seed of the first start.
     identity_seed: Option<[u8; 32]>,
@@ -50,6 +52,7 @@ impl VirtualGateway {
             address,
             forwarding_addresses,
             multicast_group: None,
+            processor: Processor::default(),
             bundle,
         }
     }
@@ -77,10 +80,24 @@ impl Server for VirtualGateway {
                 }
             },
             Input::Connection(..) => {}
+            Input::Datagram(datagram)
+                if self.processor.is_limited(step.now) || core.has_backlog() =>
+            {
+                core.queue_datagram(now, datagram.source, &datagram.payload);
+                self.processor.charge_reception(step.now);
+            }
             Input::Datagram(datagram) => {
                 core.handle_datagram(now, datagram.source, &datagram.payload, &mut outbox);
             }
             Input::Timeout => core.handle_timeout(now, &mut outbox),
+        }
+        if core.has_backlog() && self.processor.get_ready_time() <= step.now {
+            self.processor
+                .charge_requests(step.now, &core.serve_backlog(now, 1, &mut outbox));
+        }
+        self.processor.charge_replies(step.now, &outbox);
+        if core.has_backlog() {
+            step.timeout = self.processor.get_ready_time();
         }
         while let Some((replica, request)) = core.poll_feed_request() {
             step.frames

@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod gateway;
 mod network;
+mod processor;
 mod replica;
 mod server;
 mod setup;

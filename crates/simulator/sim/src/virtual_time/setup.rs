@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use super::gateway::{VirtualGateway, list_gateway_addresses};
 use super::network::Endpoint;
+use super::processor::Processor;
 use super::replica::{ReplicaSecrets, VirtualReplica};
 use super::server::Server;
 use crate::operator::define_site;
@@ -95,6 +96,7 @@ impl Deployment {
                 let endpoint = Endpoint::Gateway { site, index };
                 let mut gateway =
                     VirtualGateway::new(site_id, address, targets.clone(), self.bundle.clone());
+                gateway.processor = Processor::new(scenario, site, index);
                 gateway.multicast_group = overrides.multicast_group;
                 self.servers.push((endpoint, Box::new(gateway)));
                 keys.push(GatewayKey {
