@@ -16,6 +16,7 @@ from pathlib import Path
 import qlease
 from floor import STEP_S, Vehicle, compute_following_limit, create_vehicles, has_line_of_sight
 from harness import SITE, Agent, Workspace, read_boot_time, run_cluster
+from proxied_fleet import ProxiedFleet
 
 WARM_UP_S = 8.0
 SENSOR_RANGE_M = 4.0
@@ -24,13 +25,18 @@ VELOCITY_SIGMA_M_S, YAW_SIGMA_RAD = 0.02, 0.005
 
 @dataclass(frozen=True)
 class Case:
-    """No sensor reads an ID. Without `has_positions`, the planner calls `check_surroundings`."""
+    """No sensor reads an ID. Without `has_positions`, the planner calls `check_surroundings`.
+
+    `closed_share` of the robots have no agent, and the figures are those of the others.
+    """
 
     has_positions: bool = True
     position_sigma_m: float = 0.03
     detection_sigma_m: float = 0.04
     separation_m: float = 0.7
     other_kinds: tuple[str, ...] = ()
+    closed_share: float = 0.0
+    has_proxy: bool = False
 
 
 CASES = {
@@ -38,6 +44,8 @@ CASES = {
     "people-forklifts": Case(other_kinds=("person",) * 10 + ("vehicle",) * 4),
     "coarse-sensors": Case(position_sigma_m=0.1, detection_sigma_m=0.05, separation_m=1.2),
     "no-positions": Case(has_positions=False),
+    "closed": Case(closed_share=2 / 3),
+    "proxied": Case(closed_share=2 / 3, has_proxy=True),
 }
 
 
@@ -71,8 +79,22 @@ def check_scan(
     return result.speed_limit_m_s
 
 
-def run_case(case: Case, agents: list[Agent], duration_s: float, seed: int) -> dict[str, object]:
+def report_pose(
+    case: Case, fleet: ProxiedFleet, index: int, own: Vehicle, time_s: float, rng: random.Random
+) -> None:
+    position = [rng.gauss(value, case.position_sigma_m) for value in own.get_position()]
+    velocity = [rng.gauss(value, VELOCITY_SIGMA_M_S) for value in own.get_velocity()]
+    fleet.publish_pose(
+        index, time_s, dict(zip(["x", "y", "vx", "vy"], position + velocity, strict=True))
+    )
+
+
+def run_case(
+    case: Case, agents: list[Agent], fleet: ProxiedFleet | None, duration_s: float, seed: int
+) -> dict[str, object]:
     kinds = ["robot"] * len(agents) + list(case.other_kinds)
+    closed_count = round(len(agents) * case.closed_share)
+    agents = agents[: len(agents) - closed_count]
     vehicles, baseline = create_vehicles(kinds, seed), create_vehicles(kinds, seed)
     rng = random.Random(seed)
     counts: Counter[str] = Counter()
@@ -99,6 +121,14 @@ def run_case(case: Case, agents: list[Agent], duration_s: float, seed: int) -> d
             if step >= warm_up_step_count:
                 limits_m_s[index] = min(limits_m_s[index], limit_m_s)
             counts.update(checks=1, limited=math.isfinite(limit_m_s), detections=len(sensed))
+        for index in range(closed_count if fleet else 0):
+            assert fleet
+            if (step + index) % 2 == 0:
+                report_pose(case, fleet, index, vehicles[len(agents) + index], time_s, rng)
+            if step >= warm_up_step_count:
+                limit_m_s = fleet.get_speed_limit(index)
+                limits_m_s[len(agents) + index] = min(limits_m_s[len(agents) + index], limit_m_s)
+                counts.update(advised_limits=math.isfinite(limit_m_s))
         baseline_limits_m_s = [compute_following_limit(vehicle, baseline) for vehicle in baseline]
         all_limits_m_s = limits_m_s + baseline_limits_m_s
         for vehicle, limit_m_s in zip(vehicles + baseline, all_limits_m_s, strict=True):
@@ -107,13 +137,14 @@ def run_case(case: Case, agents: list[Agent], duration_s: float, seed: int) -> d
         counts["late_steps"] += remaining_s < 0
         time.sleep(max(0.0, remaining_s) + 1e-5)
     distance_m, baseline_distance_m = (
-        sum(vehicle.distance_m for vehicle in fleet[: len(agents)])
-        for fleet in (vehicles, baseline)
+        sum(vehicle.distance_m for vehicle in group[: len(agents)])
+        for group in (vehicles, baseline)
     )
     return {
         "extra_travel_time_percent": round(100 * (baseline_distance_m / distance_m - 1), 2),
         "limited_percent": round(100 * counts["limited"] / counts["checks"], 2),
         "mean_neighbour_count": round(counts["detections"] / counts["checks"], 2),
+        "advised_limit_count": counts["advised_limits"],
         "late_step_count": counts["late_steps"],
     }
 
@@ -134,15 +165,19 @@ def main() -> None:
         for agent in agents:
             with agent.socket_path.with_name("agent.toml").open("a") as file:
                 file.write("\n[detections]\nseparation_max_m = 1.2\n")
-        separation_m = None
+        separation_m, fleet = None, None
         for name in arguments.cases:
             case = CASES[name]
             if case.separation_m != separation_m:
                 separation_m = case.separation_m
                 options = [f"--separation-m={separation_m}", "--reason=benchmark", "--yes"]
                 workspace.run_qlease("site", "set-policy", SITE, *options)
+            if case.has_proxy:
+                fleet = fleet or ProxiedFleet(workspace, round(len(agents) * case.closed_share))
             for seed in arguments.seeds:
-                figures = run_case(case, agents, arguments.duration_s, seed)
+                figures = run_case(
+                    case, agents, fleet if case.has_proxy else None, arguments.duration_s, seed
+                )
                 print(json.dumps({"case": name, "seed": seed, **figures}), flush=True)
 
 

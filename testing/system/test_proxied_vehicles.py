@@ -2,18 +2,23 @@
 
 import json
 import signal
+import ssl
 import time
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
 import pytest
+import qlease
+from websockets.exceptions import ConnectionClosed
 
-from .harness import Cluster, assert_holds, wait_until
+from .harness import Cluster, Console, assert_holds, run_command, wait_until
 from .harness.proxied import (
     PLANAR_DATUM,
     MassRoboticsVehicle,
     MockVehicle,
     ProxiedSite,
+    WebSocketVehicle,
     read_boot_time,
 )
 from .harness.vda5050 import PASSWORD, import_vehicles, start_virtual_robot
@@ -46,6 +51,65 @@ def test_moving_vehicles_of_each_protocol_join_and_are_trusted(site: Cluster) ->
     start, end = (datetime.fromisoformat(advisory[key]) for key in ("timestamp", "valid_until"))
     assert (advisory["robot_id"], advisory["speed_limit_m_s"]) == ("acme.v30", None)
     assert 0 < (end - start).total_seconds() <= 2
+
+
+def test_verdicts_lists_and_the_floor_plan_mark_a_proxied_vehicle(site: Cluster) -> None:
+    warehouse, (peer,) = ProxiedSite(site, ["17"]), site.start_agents("peer")
+    vehicle, agent = MockVehicle(site.sandbox, "17", "2.1.0", 0), warehouse.agent
+    warehouse.start_proxy()
+    warehouse.admit_vehicles(vehicle)
+    wait_until(lambda: warehouse.match_vehicles(vehicle)[0].get("proxied"), "a marked match")
+    client = qlease.Client(agent.socket_path)
+
+    def is_match_marked() -> bool:
+        pose = qlease.Pose("floor-1", 0, -1.5, yaw=0, vx=0, vy=0, sigma_m=0.03)
+        time_us, detections = int(read_boot_time() * 1e6), [qlease.Detection(0, 1.5, 0.04)]
+        return client.check_detections(pose, detections, time_us, "dock").matches[0].is_proxied
+
+    wait_until(is_match_marked, "the library marks the match")
+    for robot_id, expected in (vehicle.robot_id, True), (peer.robot_id, False):
+        client.begin_contact(robot_id)
+        verdict = wait_until(lambda: client.check_peer(robot_id, 0), "trust by ID")  # noqa: B023
+        response = agent.send_request("check_peer", robot_id=robot_id, zone=0)
+        assert (verdict.is_proxied, response.get("proxied", False)) == (expected, expected)
+    rows = site.run_qlease("robot list").stdout.splitlines()
+    assert [row.split()[0] for row in rows if "proxied" in row] == ["acme.17"]
+    console = Console(site)
+
+    def list_marked_ids() -> list[str]:
+        groups = console.call_api("/sites/north/positions")[1]["groups"]
+        return [robot_id for group in groups if group["is_proxied"] for robot_id in group["ids"]]
+
+    assert wait_until(list_marked_ids, "the floor plan marks a vehicle") == ["acme.17"]
+
+
+def test_massrobotics_vehicle_needs_its_own_password_at_the_websocket_port(site: Cluster) -> None:
+    run_command(
+        "openssl req -x509 -newkey ed25519 -nodes -subj /CN=proxy"
+        " -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem"
+    )
+    Path("both.pem").write_text(Path("tls.key").read_text() + Path("tls.pem").read_text())
+    Path("types.toml").write_text(f'[acme]\nmap_ids."{PLANAR_DATUM}" = "floor-1"\n')
+    warehouse, context = (
+        ProxiedSite(site, [UUID, "other"]),
+        ssl.create_default_context(cafile="tls.pem"),
+    )
+    proxy = warehouse.start_proxy(
+        *("--massrobotics-prefix=massrobotics", "--massrobotics-listen=127.0.0.1:3000"),
+        *("--massrobotics-certificate-file=both.pem", "--vehicle-file=types.toml"),
+    )
+    proxy.wait_for_log("this proxy is active")
+    vehicle = WebSocketVehicle(site.sandbox, UUID, "", 0)
+    vehicle.connect_socket(f"wss://acme-other:{PASSWORD}@127.0.0.1:3000/acme", context)
+    assert_holds(lambda: not warehouse.list_waiting_ids(), "another vehicle's password fails", 4)
+    with suppress(ConnectionClosed):
+        vehicle.connect_socket(f"wss://acme-{UUID}:wrong@127.0.0.1:3000/acme", context)
+    proxy.wait_for_log("has ended: the broker refuses the credentials")
+    vehicle.connect_socket(f"wss://acme-{UUID}:{PASSWORD}@127.0.0.1:3000/acme", context)
+    warehouse.admit_vehicles(vehicle)
+    site.submit_change("robot revoke", vehicle.robot_id)
+    wait_until(lambda: not warehouse.is_trusted(vehicle), "the trust ends")
+    proxy.wait_for_log("is not paused: MassRobotics has no commands")
 
 
 @pytest.mark.parametrize("version", ["2.0.0", "2.1.0", "3.0.0"])

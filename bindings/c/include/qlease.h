@@ -94,6 +94,8 @@ typedef struct QleaseMotion {
 typedef struct QleaseVerdict {
   // Whether the peer is trusted in the zone.
   bool is_trusted;
+  // Whether the peer is a trusted vehicle without an agent, for which a proxy speaks.
+  bool is_proxied;
   // The time from which this verdict is void. Zero for an untrusted peer.
   uint64_t valid_until_us;
   // A static string: why the peer is untrusted, or empty if it is trusted.
@@ -144,6 +146,8 @@ typedef struct QleaseMatch {
   bool is_trusted;
   // Whether it is a cause of the limit.
   bool is_limiting;
+  // Whether it is a trusted vehicle for whose position a proxy vouches.
+  bool is_proxied;
   // The NUL-terminated ID of the robot whose authenticated position it matches, or empty.
   char robot_id[QLEASE_ROBOT_ID_CAPACITY];
 } QleaseMatch;

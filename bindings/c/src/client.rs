@@ -43,21 +43,24 @@ pub struct QleaseMotion {
 pub struct QleaseVerdict {
     /// Whether the peer is trusted in the zone.
     pub is_trusted: bool,
+    /// Whether the peer is a trusted vehicle without an agent, for which a proxy speaks.
+    pub is_proxied: bool,
     /// The time from which this verdict is void. Zero for an untrusted peer.
     pub valid_until_us: u64,
     /// A static string: why the peer is untrusted, or empty if it is trusted.
     pub reason: *const c_char,
 }
 
-impl From<Verdict> for QleaseVerdict {
+impl From<(Verdict, bool)> for QleaseVerdict {
     #[inline]
-    fn from(verdict: Verdict) -> Self {
+    fn from((verdict, is_proxied): (Verdict, bool)) -> Self {
         let (valid_until_us, reason) = match verdict {
             Verdict::Trusted { valid_until } => (valid_until.as_micros(), c""),
             Verdict::Untrusted(reason) => (0, get_distrust_name(reason)),
         };
         Self {
             is_trusted: verdict.is_trusted(),
+            is_proxied,
             valid_until_us,
             reason: reason.as_ptr(),
         }
@@ -115,12 +118,12 @@ pub unsafe extern "C" fn qlease_check_peer(
 ) -> QleaseStatus {
     run_call(|| {
         let verdict = require_pointer(verdict, "verdict")?
-            .write(Verdict::Untrusted(DistrustReason::NoContact).into());
+            .write((Verdict::Untrusted(DistrustReason::NoContact), false).into());
         // SAFETY: the crate's contract.
         let robot_id = unsafe { read_text(robot_id, "robot_id") }?;
         *verdict = require_pointer(client, "client")?
             .0
-            .check_peer(robot_id, ZoneId(zone))
+            .check_marked_peer(robot_id, ZoneId(zone))
             .into();
         Ok(())
     })

@@ -76,6 +76,8 @@ pub struct QleaseMatch {
     pub is_trusted: bool,
     /// Whether it is a cause of the limit.
     pub is_limiting: bool,
+    /// Whether it is a trusted vehicle for whose position a proxy vouches.
+    pub is_proxied: bool,
     /// The NUL-terminated ID of the robot whose authenticated position it matches, or empty.
     pub robot_id: [c_char; QLEASE_ROBOT_ID_CAPACITY],
 }
@@ -127,6 +129,7 @@ pub unsafe extern "C" fn qlease_check_detections(
                     reason: entry.reason.map_or(c"", get_neighbour_reason_name).as_ptr(),
                     is_trusted: entry.reason.is_none(),
                     is_limiting: entry.is_limiting,
+                    is_proxied: entry.proxied,
                     robot_id: convert_robot_id(entry.robot_id.as_ref()),
                 },
             );
@@ -148,6 +151,7 @@ pub unsafe extern "C" fn qlease_check_detections(
             reason: c"invalid_request".as_ptr(),
             is_trusted: false,
             is_limiting: true,
+            is_proxied: false,
             robot_id: convert_robot_id(None),
         };
         // A larger count may be a mistake that says nothing about the size of `matches`.

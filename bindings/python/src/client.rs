@@ -98,7 +98,8 @@ impl Client {
 
     /// Return whether `robot_id` is trusted in `zone` now, without waiting for the agent.
     fn check_peer(&self, robot_id: &str, zone: u16) -> Verdict {
-        Verdict(self.0.check_peer(robot_id, ZoneId(zone)))
+        let (verdict, is_proxied) = self.0.check_marked_peer(robot_id, ZoneId(zone));
+        Verdict(verdict, is_proxied)
     }
 
     /// Start to authenticate `robot_id`. `address` ("IP:PORT") has no effect.
@@ -159,7 +160,10 @@ impl Client {
                     .verify_message(&robot_id, ZoneId(zone), payload, authenticator)
             })
             .map_err(convert_client_error)?;
-        Ok(Verdict(qlease_robot::Verdict::Trusted { valid_until }))
+        Ok(Verdict(
+            qlease_robot::Verdict::Trusted { valid_until },
+            false,
+        ))
     }
 
     /// On a lift or charger: challenge whoever claims to be `robot_id`. Raise RejectedError unless

@@ -117,6 +117,12 @@ impl Match {
         self.0.reason.is_none()
     }
 
+    /// Whether it is a trusted vehicle for whose position a proxy vouches.
+    #[getter]
+    fn is_proxied(&self) -> bool {
+        self.0.proxied
+    }
+
     /// Whether it is a cause of the limit.
     #[getter]
     fn is_limiting(&self) -> bool {

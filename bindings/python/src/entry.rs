@@ -27,7 +27,10 @@ impl Challenge {
         let valid_until = python
             .detach(|| self.0.verify_response(response))
             .map_err(convert_client_error)?;
-        Ok(Verdict(qlease_robot::Verdict::Trusted { valid_until }))
+        Ok(Verdict(
+            qlease_robot::Verdict::Trusted { valid_until },
+            false,
+        ))
     }
 }
 

@@ -82,7 +82,7 @@ impl Motion {
 
 /// The result of a peer check. Its truth value is `is_trusted`.
 #[pyclass(frozen, module = "qlease")]
-pub struct Verdict(pub qlease_robot::Verdict);
+pub struct Verdict(pub qlease_robot::Verdict, pub bool);
 
 #[pymethods]
 impl Verdict {
@@ -90,6 +90,12 @@ impl Verdict {
     #[getter]
     fn is_trusted(&self) -> bool {
         self.0.is_trusted()
+    }
+
+    /// Whether the peer is a trusted vehicle without an agent, for which a proxy speaks.
+    #[getter]
+    fn is_proxied(&self) -> bool {
+        self.1
     }
 
     /// The time from which this verdict is void. Zero for an untrusted peer.

@@ -6,12 +6,16 @@ import threading
 import time
 from collections import deque
 from collections.abc import Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from ssl import SSLContext
 from typing import Any
 
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import ClientConnection, connect
 
 from .agent import Agent
 from .assertions import wait_until
@@ -39,7 +43,7 @@ class MockVehicle:
     """
 
     def __init__(self, sandbox: Sandbox, serial_number: str, version: str, x: float) -> None:
-        self.serial_number, self.version = serial_number, version
+        self.sandbox, self.serial_number, self.version = sandbox, serial_number, version
         self.robot_id = f"acme.{serial_number}"
         self.topic_prefix = f"{self.get_interface_prefix()}/acme/{serial_number}"
         self.start_x, self.speed_m_s, self.start_time_s = x, 0.0, read_boot_time()
@@ -134,7 +138,10 @@ class MockVehicle:
                 self.queue_position()
             while self.queue and self.queue[0][0] + self.delay_s <= read_boot_time():
                 _, subtopic, text = self.queue.popleft()
-                self.client.publish(f"{self.topic_prefix}/{subtopic}", text, 0, self.is_retaining)
+                self.send_message(subtopic, text)
+
+    def send_message(self, subtopic: str, text: str) -> None:
+        self.client.publish(f"{self.topic_prefix}/{subtopic}", text, 0, self.is_retaining)
 
 
 class MassRoboticsVehicle(MockVehicle):
@@ -155,6 +162,23 @@ class MassRoboticsVehicle(MockVehicle):
 
     def queue_position(self) -> None:
         self.queue_message("statusReport", self.create_status_report())
+
+
+class WebSocketVehicle(MassRoboticsVehicle):
+    """Sends its reports to the proxy's WebSocket port, once `connect_socket` has been called."""
+
+    socket: ClientConnection | None = None
+
+    def connect_socket(self, url: str, context: SSLContext) -> None:
+        socket = self.sandbox.enter_context(connect(url, ssl=context, proxy=None))
+        socket.send("not JSON")
+        socket.send(json.dumps({"uuid": self.serial_number, "manufacturerName": "acme"}))
+        self.socket = socket
+
+    def send_message(self, subtopic: str, text: str) -> None:
+        if self.socket:
+            with suppress(ConnectionClosed):
+                self.socket.send(text)
 
 
 class ProxiedSite:

@@ -3,7 +3,7 @@
 import { createElement } from "./dom.js";
 
 /** @typedef {number[]} Point The x and y coordinates: millimetres on the map, or CSS pixels. */
-/** @typedef {{ id: string, position: Point, kind: string, isCurrent: boolean }} Marker */
+/** @typedef {{ id: string, position: Point, kind: string, isCurrent: boolean, isProxied: boolean }} Marker */
 /** @typedef {{ zone: string, vertices_mm: Point[] }} Polygon */
 /** @typedef {{ polygons: Polygon[], robots: Marker[], unmatched: Point[] }} Scene */
 
@@ -229,6 +229,11 @@ export class FloorCanvas {
         if (robot.isCurrent) context.fill();
         else context.stroke();
       }
+    }
+    [context.strokeStyle, context.lineWidth] = [getColour("muted"), 1];
+    for (const robot of this.#scene.robots.filter(({ isProxied }) => isProxied)) {
+      const [[x, y], size] = [project(robot.position), radius * 1.3 + 2];
+      context.strokeRect(x - size, y - size, 2 * size, 2 * size);
     }
     [context.strokeStyle, context.lineWidth] = [getColour("error"), 2];
     for (const [x, y] of this.#scene.unmatched.map(project)) {

@@ -496,12 +496,13 @@ components:
           type: array
           items:
             type: object
-            required: [map_tag, is_revoked, mode, is_current, ids, positions_mm]
+            required: [map_tag, is_revoked, mode, is_current, is_proxied, ids, positions_mm]
             properties:
               map_tag: { type: integer }
               is_revoked: { type: boolean }
               mode: { $ref: "#/components/schemas/Mode" }
               is_current: { type: boolean, description: Whether the positions were at most 3 s old when their gateways answered }
+              is_proxied: { type: boolean, description: Whether a proxy reports for the robots }
               ids: { type: array, items: { type: string } }
               positions_mm: { type: array, description: In the order of ids, items: { $ref: "#/components/schemas/PositionMm" } }
         unmatched:

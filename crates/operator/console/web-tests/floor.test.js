@@ -102,7 +102,7 @@ test("10,000 robots are selected by click, rectangle and keyboard", async () => 
   // A square of 100 by 100 robots, 1 m apart, on a floor that the map lacks.
   const ids = Array.from({ length: 10_000 }, (_, index) => `<b>${index}`);
   const positions = ids.map((_, index) => [(index % 100) * 1000, Math.floor(index / 100) * 1000]);
-  const group = { map_tag: 255, is_revoked: false, mode: "normal", is_current: true };
+  const group = { map_tag: 255, is_revoked: false, mode: "normal", is_current: true, is_proxied: true };
   const groups = [{ ...group, ids, positions_mm: positions }];
   await page.route("**/positions", (route) =>
     route.fulfill({ json: { groups, unmatched: [], unlocated_count: 0, warnings: [] } }),
@@ -110,6 +110,7 @@ test("10,000 robots are selected by click, rectangle and keyboard", async () => 
   await page.goto(`${cluster.origin}/#/floor/south`);
   await page.getByRole("combobox", { name: "Floor" }).selectOption({ label: "Unmapped floor ff" });
   await waitForText("● 10,000 normal");
+  await waitForText("□ 10,000 proxied");
   await saveScreenshot("floor-plan-large");
   await dragRectangle(0.01, 0.01, 0.5, 0.5);
   await waitForText("Revoke 2,500 robots…");

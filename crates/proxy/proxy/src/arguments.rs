@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::error::ErrorKind;
@@ -8,7 +9,8 @@ use qlease_config::CellName;
 use qlease_monitoring::LogArguments;
 use qlease_vehicle::{VdaVersion, is_topic_level};
 
-use crate::broker::{BrokerOptions, create_tls_config};
+use crate::broker::BrokerOptions;
+use crate::tls::create_tls_config;
 use crate::topics::{Interface, Protocol};
 
 const MQTT_PORT: u16 = 1883;
@@ -48,7 +50,17 @@ pub struct Arguments {
     topic_prefix: Option<String>,
     /// Read MassRobotics status reports from PREFIX/MANUFACTURER/UUID/statusReport
     #[arg(long, value_name = "PREFIX", value_parser = parse_prefix, requires = "state_directory")]
-    massrobotics_prefix: Option<String>,
+    pub massrobotics_prefix: Option<String>,
+    /// Accept those reports over WebSocket, at USER:PASSWORD@IP:PORT/MANUFACTURER with the broker's credentials
+    #[arg(
+        long = "massrobotics-listen",
+        value_name = "IP:PORT",
+        requires = "massrobotics_prefix"
+    )]
+    pub massrobotics_address: Option<SocketAddr>,
+    /// Use TLS there, with the certificate and the key in this file (PEM)
+    #[arg(long, value_name = "FILE", requires = "massrobotics_address")]
+    pub massrobotics_certificate_file: Option<PathBuf>,
     /// Vouch for vehicles with the key in this directory [default: only pause them]
     #[arg(long = "state-dir", value_name = "DIR")]
     pub state_directory: Option<PathBuf>,
@@ -90,7 +102,7 @@ pub struct BrokerArguments {
     /// Its private key, unless --certificate-file holds it
     #[arg(long, value_name = "FILE", requires = "certificate_file")]
     key_file: Option<PathBuf>,
-    /// Send MQTT_PASSWORD to another host without TLS
+    /// Exchange passwords with other hosts without TLS
     #[arg(long)]
     allow_plaintext_password: bool,
 }
@@ -108,6 +120,13 @@ impl Arguments {
             "MQTT_PASSWORD requires --ca-file or --allow-plaintext-password"
         } else if interfaces.iter().enumerate().any(is_repeated) {
             "two protocols have the same topic prefix; pass one --vda-version for each major version, and --topic-prefix with only one"
+        } else if self
+            .massrobotics_address
+            .is_some_and(|address| !address.ip().is_loopback())
+            && self.massrobotics_certificate_file.is_none()
+            && !self.broker.allow_plaintext_password
+        {
+            "--massrobotics-listen requires --massrobotics-certificate-file or --allow-plaintext-password"
         } else if self.massrobotics_prefix.as_deref() == Some("") {
             "--massrobotics-prefix is empty, expected one or more topic levels"
         } else if self.state_directory.is_some() && !is_topic_level(&self.site) {

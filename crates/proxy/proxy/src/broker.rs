@@ -1,7 +1,6 @@
 //! Keeps a session with the MQTT broker, and finds out whether that accepts anonymous clients.
 
 mod session;
-mod tls;
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use tokio::time::{Instant, sleep};
 
 use self::session::SessionError;
 pub use self::session::{BrokerOptions, Client, Message};
-pub use self::tls::create_tls_config;
 
 pub const RECONNECT_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(100), Duration::from_secs(1));

@@ -16,8 +16,10 @@ mod fleet;
 mod join;
 mod keys;
 mod registry;
+mod relay;
 mod robot_task;
 mod site;
+mod tls;
 mod topics;
 
 use std::num::NonZero;
@@ -30,8 +32,10 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 
 use self::arguments::Arguments;
+use self::broker::BrokerOptions;
 use self::fleet::{Fleet, Vouching};
 use self::keys::ProxyKey;
+use self::relay::Relay;
 use self::site::SharedSite;
 
 #[global_allocator]
@@ -73,6 +77,7 @@ fn start_threads(arguments: &Arguments) -> anyhow::Result<()> {
 async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Result<()> {
     let shutdown = qlease_monitoring::listen_for_shutdown()?;
     let broker = arguments.broker.create_options()?;
+    start_relay(arguments, &broker, &core_runtime)?;
     let token = load_token(arguments)?;
     let site = Arc::new(SharedSite::new(&arguments.site));
     let (join_sender, join_claims) = watch::channel(Vec::new());
@@ -108,6 +113,34 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
         never = site.follow_map() => match never {},
         error = registry::follow_registry(arguments, &site, token.as_ref(), &list_sender) => Err(error),
     }
+}
+
+fn start_relay(
+    arguments: &Arguments,
+    broker: &BrokerOptions,
+    runtime: &Handle,
+) -> anyhow::Result<()> {
+    let (Some(address), Some(prefix)) = (
+        arguments.massrobotics_address,
+        &arguments.massrobotics_prefix,
+    ) else {
+        return Ok(());
+    };
+    let load_tls = |path| {
+        tls::create_server_config(path).context("cannot load --massrobotics-certificate-file")
+    };
+    let tls = (arguments.massrobotics_certificate_file.as_deref()).map(load_tls);
+    let relay = Relay {
+        tls: tls.transpose()?.map(Into::into),
+        broker: broker.clone(),
+        topic_prefix: prefix.clone(),
+    };
+    let _guard = runtime.enter();
+    let listener = std::net::TcpListener::bind(address)
+        .with_context(|| format!("cannot listen on {address}"))?;
+    listener.set_nonblocking(true)?;
+    runtime.spawn(relay.serve_connections(listener.try_into()?));
+    Ok(())
 }
 
 fn load_token(arguments: &Arguments) -> anyhow::Result<Option<JoinTokenFile>> {

@@ -39,6 +39,9 @@ pub struct Match {
     pub robot_id: Option<RobotId>,
     /// Why it is not trusted, unless it is.
     pub reason: Option<NeighbourReason>,
+    /// Whether it is a trusted vehicle for whose position a proxy vouches.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proxied: bool,
     /// Whether it is a cause of the limit. The socket does not transmit it.
     #[serde(skip)]
     pub is_limiting: bool,
@@ -136,6 +139,7 @@ pub fn match_detections<'a, Peer>(
         Match {
             robot_id: None,
             reason: Some(reason),
+            proxied: false,
             is_limiting: is_near
                 && (is_robot || settings.limiting_classes.contains(&detection.class)),
             valid_until: MonotonicTime::ZERO,
@@ -154,6 +158,7 @@ pub fn match_detections<'a, Peer>(
                     *entry = Match {
                         robot_id: Some(robot_id.clone()),
                         reason: result.err(),
+                        proxied: false,
                         is_limiting: entry.is_limiting && result.is_err(),
                         valid_until: result.unwrap_or_default(),
                     };
@@ -192,8 +197,16 @@ impl CheckContext<'_> {
                 Ok(deadline.min(verdict?))
             })
         };
-        let peers = peers.filter_map(|(robot_id, peer)| Some(((robot_id, peer), peer.pose?)));
-        let matches = match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
+        let mut proxied_ids = Vec::new();
+        let peers = peers.filter_map(|(robot_id, peer)| {
+            proxied_ids.extend(peer.proxied.then_some(robot_id));
+            Some(((robot_id, peer), peer.pose?))
+        });
+        let mut matches =
+            match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
+        for entry in matches.iter_mut().filter(|entry| entry.reason.is_none()) {
+            entry.proxied = (entry.robot_id.as_ref()).is_some_and(|id| proxied_ids.contains(&id));
+        }
 
         let own_deadline = zones.as_ref().ok().and_then(|zones| {
             zones.iter().try_fold(MonotonicTime::MAX, |deadline, zone| {

@@ -145,6 +145,9 @@ pub enum Response {
         trusted: bool,
         valid_until_us: MonotonicTime,
         reason: Option<DistrustReason>,
+        /// Whether a proxy speaks for the trusted peer.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        proxied: bool,
     },
     /// The value to send with an application message.
     Authenticator {
@@ -162,8 +165,8 @@ pub enum Response {
     Error(RequestError),
 }
 
-impl From<Verdict> for Response {
-    fn from(verdict: Verdict) -> Self {
+impl Response {
+    pub(crate) fn from_verdict(verdict: Verdict, is_proxied: bool) -> Self {
         let (valid_until_us, reason) = match verdict {
             Verdict::Trusted { valid_until } => (valid_until, None),
             Verdict::Untrusted(reason) => (MonotonicTime::ZERO, Some(reason)),
@@ -172,6 +175,7 @@ impl From<Verdict> for Response {
             trusted: verdict.is_trusted(),
             valid_until_us,
             reason,
+            proxied: is_proxied && verdict.is_trusted(),
         }
     }
 }
@@ -283,6 +287,9 @@ pub struct PeerState {
     /// The peer's newest authenticated pose.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pose: Option<PeerPose>,
+    /// Whether the peer has no agent, and a proxy speaks for it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub proxied: bool,
 }
 
 impl PeerState {
@@ -326,6 +333,7 @@ impl From<DistrustReason> for PeerState {
             valid_until_us: MonotonicTime::ZERO,
             reason,
             pose: None,
+            proxied: false,
         }
     }
 }

@@ -176,8 +176,8 @@ class FloorPlan {
     /** @type {Marker[]} */
     const robots = this.#positions.groups.filter(isOnFloor).flatMap((group) => {
       const kind = group.is_revoked ? "revoked" : group.mode === "silent" ? "unknown" : group.mode;
-      const { positions_mm: positions, is_current: isCurrent } = group;
-      return group.ids.map((id, index) => ({ id, position: positions[index], kind, isCurrent }));
+      const { positions_mm: positions, is_current: isCurrent, is_proxied: isProxied } = group;
+      return group.ids.map((id, index) => ({ id, position: positions[index], kind, isCurrent, isProxied }));
     });
     const unmatched = this.#positions.unmatched.filter(isOnFloor).map((item) => item.position_mm);
     this.#canvas.setScene({ polygons: this.#floors.find(isOnFloor)?.polygons ?? [], robots, unmatched });
@@ -188,6 +188,9 @@ class FloorPlan {
       const count = robots.filter((robot) => robot.kind === kind).length;
       return createEntry(symbol, tone, `${count.toLocaleString()} ${label}`);
     });
+    const proxiedCount = robots.filter((robot) => robot.isProxied).length;
+    if (proxiedCount > 0)
+      entries.push(createEntry("□", "unknown", `${proxiedCount.toLocaleString()} proxied`));
     entries.push(createEntry("✕", "error", formatCount(unmatched.length, "unmatched detection")));
     updateChildren(this.#legend, entries);
   }

@@ -92,6 +92,7 @@ struct GroupKey {
     is_revoked: bool,
     mode: ReportedMode,
     is_current: bool,
+    is_proxied: bool,
 }
 
 #[derive(Serialize)]
@@ -141,6 +142,8 @@ pub(super) async fn list_positions(scope: Scope, Path(name): Path<String>) -> Ap
             is_revoked: member.status != RobotStatus::Active,
             mode: snapshot.get_mode(&name, id, member.status),
             is_current: position.age_ms <= CURRENT_AGE_MAX_MS,
+            is_proxied: (member.enrolment.as_ref())
+                .is_some_and(|enrolment| enrolment.terms.is_proxied()),
         };
         let group = groups.entry(key).or_insert_with(|| RobotGroup {
             key,

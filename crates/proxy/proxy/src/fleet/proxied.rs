@@ -24,6 +24,8 @@ const MASSROBOTICS_CLOCK_ERROR_MS: u16 = 20;
 const JOIN_DURATION: Duration = Duration::from_secs(60);
 /// A vehicle whose state alternates causes at most one log line in this time.
 const LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// A new vehicle has no dated position for this long, which needs no warning.
+const START_LOG_DELAY: Duration = Duration::from_secs(3);
 
 pub struct ProxiedVehicle {
     name: VehicleName,
@@ -37,8 +39,9 @@ pub struct ProxiedVehicle {
     policy_speed_mm_s: Option<u16>,
     heard_at: Option<MonotonicTime>,
     advisory: AdvisoryState,
-    /// The verdict of the last log line, and the time of the next.
-    logged_verdict: Option<(Result<(), LimitCause>, MonotonicTime)>,
+    logged_verdict: Option<Result<(), LimitCause>>,
+    /// The earliest time of the next log line.
+    log_time: MonotonicTime,
 }
 
 impl ProxiedVehicle {
@@ -61,6 +64,7 @@ impl ProxiedVehicle {
             heard_at: None,
             advisory: AdvisoryState::default(),
             logged_verdict: None,
+            log_time: MonotonicTime::ZERO,
         }
     }
 
@@ -84,6 +88,7 @@ impl ProxiedVehicle {
             Standing::Proxied(robot_id, key_hash) => {
                 let key = vouching.key.derive_robot_key(robot_id);
                 if key.get_key_hash() == *key_hash {
+                    self.log_time = qlease_clock::read_monotonic_time() + START_LOG_DELAY;
                     Ok(RobotTask::spawn(
                         &vouching.core_runtime,
                         self.site.clone(),
@@ -183,12 +188,10 @@ impl ProxiedVehicle {
 
     fn log_verdict(&mut self, now: MonotonicTime, verdict: Result<(), LimitCause>) {
         let is_starting = verdict == Err(LimitCause::Lease(ConservativeReason::Starting));
-        if is_starting
-            || (self.logged_verdict).is_some_and(|(logged, time)| logged == verdict || now < time)
-        {
+        if is_starting || self.logged_verdict == Some(verdict) || now < self.log_time {
             return;
         }
-        self.logged_verdict = Some((verdict, now + LOG_INTERVAL));
+        (self.logged_verdict, self.log_time) = (Some(verdict), now + LOG_INTERVAL);
         let (name, robot_id) = (&self.name, &self.robot_id);
         match verdict {
             Ok(()) => tracing::info!("vouching for {name} as robot {robot_id}"),

@@ -59,7 +59,7 @@ impl StandingIndex {
             self.descriptions.insert(match (&robot.successor_id, &name) {
                 (Some(successor_id), _) => format!("retired robot {id} is not paused: the active robot {successor_id} has its labels"),
                 (None, Some(name)) => format!("robot {id} is {status}: {name}"),
-                (None, None) => format!("robot {id} is {status}: no valid vda5050 labels"),
+                (None, None) => format!("robot {id} is {status}; without valid vda5050 labels, only a vehicle that joined under this ID is paused"),
             });
             self.untrusted_ids.insert(id.clone());
             self.add_robot(id, name, standing);

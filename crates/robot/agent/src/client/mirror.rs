@@ -71,16 +71,17 @@ impl Mirror {
     }
 
     #[inline]
-    pub(super) fn check_peer(&self, robot_id: &str, zone: ZoneId) -> Verdict {
+    pub(super) fn check_peer(&self, robot_id: &str, zone: ZoneId) -> (Verdict, bool) {
         let Some(peer) = self.peers.get(robot_id) else {
-            return Verdict::Untrusted(DistrustReason::NoContact);
+            return (Verdict::Untrusted(DistrustReason::NoContact), false);
         };
         let loss = self.read_slew_loss();
         match peer.check_zone(read_monotonic_time() + loss, zone) {
-            Verdict::Trusted { valid_until } => Verdict::Trusted {
-                valid_until: valid_until - loss,
-            },
-            verdict => verdict,
+            Verdict::Trusted { valid_until } => {
+                let valid_until = valid_until - loss;
+                (Verdict::Trusted { valid_until }, peer.proxied)
+            }
+            verdict => (verdict, false),
         }
     }
 
@@ -161,6 +162,7 @@ mod tests {
         let deadline = read_monotonic_time() + Duration::from_secs(3000);
         let greeting = json!({"protocol_version": 1, "robot_id": "own", "conservative_speed_m_s": 0.3, "time_us": 0});
         let peer = PeerState {
+            proxied: false,
             ending_zones: Vec::new(),
             zones: vec![ZoneId(0)],
             valid_until_us: deadline,
@@ -192,7 +194,10 @@ mod tests {
             assert_eq!(result.speed_limit_m_s.is_none(), is_valid);
             assert!(result.valid_until_us < deadline - Duration::from_secs(1999));
             assert_eq!(mirror.get_motion().mode == Mode::Normal, is_valid);
-            assert_eq!(mirror.check_peer("peer", ZoneId(0)).is_trusted(), is_valid);
+            assert_eq!(
+                mirror.check_peer("peer", ZoneId(0)).0.is_trusted(),
+                is_valid
+            );
         }
     }
 }

@@ -138,6 +138,12 @@ impl AgentClient {
     /// Returns whether `robot_id` is trusted in `zone` now, without waiting for the agent.
     #[inline]
     pub fn check_peer(&self, robot_id: &str, zone: ZoneId) -> Verdict {
+        self.check_marked_peer(robot_id, zone).0
+    }
+
+    /// Does [`Self::check_peer`], and also returns whether a proxy speaks for the trusted peer.
+    #[inline]
+    pub fn check_marked_peer(&self, robot_id: &str, zone: ZoneId) -> (Verdict, bool) {
         self.subscription.read_mirror().check_peer(robot_id, zone)
     }
 

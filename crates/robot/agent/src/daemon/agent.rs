@@ -156,10 +156,13 @@ impl SharedAgent {
                 self.contacts_changed.notify_one();
                 Ok(Response::Ok)
             }
-            Request::CheckPeer { robot_id, zone } => Ok(contacts
-                .build_state(robot, now, &robot_id)
-                .check_zone(now, zone)
-                .into()),
+            Request::CheckPeer { robot_id, zone } => {
+                let peer = contacts.build_state(robot, now, &robot_id);
+                Ok(Response::from_verdict(
+                    peer.check_zone(now, zone),
+                    peer.proxied,
+                ))
+            }
             Request::CheckSurroundings {
                 zone,
                 neighbours,
@@ -216,7 +219,8 @@ impl SharedAgent {
                 });
                 let valid_until =
                     result.map_err(|error| RequestError::new(ErrorCode::Rejected, error))?;
-                Ok(Verdict::Trusted { valid_until }.into())
+                let verdict = Verdict::Trusted { valid_until };
+                Ok(Response::from_verdict(verdict, false))
             }
         }
     }

@@ -367,5 +367,6 @@ fn build_peer_state(robot: &Robot, now: MonotonicTime, handle: PeerHandle) -> Pe
         valid_until_us: lease.valid_until,
         reason,
         pose: None,
+        proxied: lease.terms.is_proxied(),
     }
 }

@@ -60,6 +60,7 @@ impl Fixture {
             .unwrap()
             .get_pose();
         let state = PeerState {
+            proxied: false,
             ending_zones: Vec::new(),
             zones: vec![ZoneId(zone)],
             valid_until_us: MonotonicTime::from_millis(valid_until_ms),

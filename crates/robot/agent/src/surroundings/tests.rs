@@ -20,6 +20,7 @@ fn create_zones() -> ZoneState {
 
 fn run_check(motion: Motion, zones: &ZoneState, zone: &str, neighbours: Value) -> Value {
     let create_peer = |zone, deadline| PeerState {
+        proxied: false,
         ending_zones: Vec::new(),
         pose: None,
         zones: vec![ZoneId(zone)],

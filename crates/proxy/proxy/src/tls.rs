@@ -1,4 +1,4 @@
-//! The TLS settings of the connections to the broker.
+//! The TLS settings of the connections to the broker, and of those from MassRobotics vehicles.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +13,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, ServerConfig,
+    SignatureScheme,
 };
 
 const FILE_SIZE_MAX: u64 = 4 << 20;
@@ -40,6 +41,15 @@ pub fn create_tls_config(
     Ok(config
         .context(describe_file("--key-file", key_file))?
         .into())
+}
+
+/// `path` holds the certificate chain and the key.
+pub fn create_server_config(path: &Path) -> anyhow::Result<Arc<ServerConfig>> {
+    let config = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(read_certificates(path)?, read_key(path, "")?)?;
+    Ok(config.into())
 }
 
 fn read_certificates(path: &Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
