@@ -65,9 +65,22 @@ slowed none of four agents (one run each). The site received 2.2 MB in 20 s, of 
 Two replicas that sent false updates of 4 KiB or 1 MB in place of each chain value slowed none of 200 robots behind 2 Mbit/s with a 50 ms queue. The slowest renewal
 took 158 ms in both runs.
 
+## Gaps
+
+An import used to fill the indexes of retired robots, and running robots waited for those grants: 5,000 limited four agents for 0.75 s behind 2 Mbit/s.
+
+| Option | Outcome |
+|---|---|
+| Send only the hashes of new grants first | Not built. Scattered gaps need 32 of each grant's 59 bytes anyway. |
+| Let the client pace the import | Not built. It does not know the uplink, and would slow every import. |
+| Append while the site has under twice as many indexes as robots | Not built. The sites that most robots have left would not qualify. |
+| **Append once a block has changed 32 grants of the site** | No agent was limited. Single enrolments still fill the gaps. |
+
+A site that replaces its whole fleet again and again gets longer proofs, by 32 bytes for each doubling. Appending therefore ends at 32,768 indexes, the size of a robot's grant table.
+
 ## Limits
 
-- Running robots wait for every changed grant below the highest index in use, as after an import into the indexes of retired robots. For two
+- Running robots wait for every changed grant below the highest index in use, as after an import into the gaps of a site with 32,768 indexes. For two
   gateways behind 2 Mbit/s, each 1,000 such grants take 0.5 s by their bytes.
 - An update over 4 KiB costs a round trip to the nearest replica, and its removal notices wait for the certificate.
 - A replica that has restarted since the gateway's version sends every grant.

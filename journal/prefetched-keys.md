@@ -35,5 +35,6 @@ the slowest renewal took 381 ms. Earlier runs had 663 to 1,266 ms, but with ML-D
 
 ## Cost
 
-Each gateway downloads 15 kB at its start and after each rotation, whether or not another rotation follows. A missed change takes a round trip of its
-own, and two silent replicas delay it by 2 s, where they cost 1.3 s before.
+Each gateway downloads 15 kB at its start and after each rotation, whether or not another rotation follows. A gateway that missed the closings at first requested the whole change,
+which two silent replicas delayed by 2 s. It now asks all replicas for their own closings, which takes the same bytes and no source. Only if replicas have restarted since, or it has
+missed two changes, does it need a source, and then 400 ms later in the first case.

@@ -21,6 +21,8 @@ from .harness.assertions import assert_figure
 from .harness.router import RoutedCluster
 
 ROTATION_COUNT = 8
+# An import into a site with this many indexes takes those of retired robots.
+APPENDED_INDEX_LIMIT = 32_768
 
 
 @pytest.fixture
@@ -153,7 +155,7 @@ def test_restarted_gateway_downloads_one_snapshot(cluster: RoutedCluster) -> Non
 @pytest.mark.cores(2)
 def test_long_outage_ends_within_twice_the_time_of_its_changes(cluster: RoutedCluster) -> None:
     robot_count, grant_size, rate_kbit_s = 5000, 59, 500
-    cluster.import_robots(list_robot_ids(robot_count + 2))
+    cluster.import_robots(list_robot_ids(APPENDED_INDEX_LIMIT))
     gateways = cluster.create_gateways(2)
     for gateway in gateways:
         gateway.start_process()
@@ -164,7 +166,7 @@ def test_long_outage_ends_within_twice_the_time_of_its_changes(cluster: RoutedCl
     Path("ids.txt").write_text("\n".join(list_robot_ids(robot_count, 1)))
     cluster.submit_change("robot revoke --ids-from ids.txt")
     cluster.submit_change("robot retire --ids-from ids.txt")
-    cluster.import_robots(list_robot_ids(robot_count, robot_count + 2))
+    cluster.import_robots(list_robot_ids(robot_count, APPENDED_INDEX_LIMIT))
     wait_until(lambda: not any(gateway.is_ready() for gateway in gateways), "the end of leases")
     # The outage outlasts the connections.
     time.sleep(5)
@@ -214,5 +216,31 @@ def test_large_import_and_admission_slow_no_robot(cluster: RoutedCluster, queue_
         wait_until(has_all_grants, "all grants", 20)
         cluster.submit_change("robot admit --site north --status active --to-zone aisle")
         assert not measurement.done()
+        limited_s, description = measurement.result()
+    assert limited_s == 0, description
+
+
+@pytest.mark.cores(2)
+def test_import_into_the_gaps_of_retired_robots_slows_no_robot(cluster: RoutedCluster) -> None:
+    robot_count = 5000
+    cluster.import_robots(list_robot_ids(robot_count))
+    gateways = cluster.create_gateways(2)
+    for gateway in gateways:
+        gateway.start_process()
+    agents = cluster.start_agents(*(f"observer-{index}" for index in range(4)))
+    Path("ids.txt").write_text("\n".join(list_robot_ids(robot_count)))
+    cluster.submit_change("robot revoke --ids-from ids.txt")
+    cluster.submit_change("robot retire --ids-from ids.txt")
+    wait_for_full_speed(agents, 3)
+    cluster.limit_latency(2, 50)
+
+    def has_all_grants() -> bool:
+        counts = {gateway.read_metric("qlease_gateway_grants") for gateway in gateways}
+        return counts == {robot_count + len(agents)}
+
+    with ThreadPoolExecutor() as executor:
+        measurement = executor.submit(measure_limits, agents, 15)
+        cluster.import_robots(list_robot_ids(robot_count, robot_count))
+        wait_until(has_all_grants, "all grants", 14)
         limited_s, description = measurement.result()
     assert limited_s == 0, description

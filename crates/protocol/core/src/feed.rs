@@ -71,6 +71,8 @@ pub enum FeedRequest {
     GetKey(KeyTag),
     /// Requests the [`FeedMessage::SealedClosing`] of the last forecast. A replica that lacks it is silent.
     GetSealedClosing,
+    /// Requests the replica's last [`FeedMessage::NextBundle`] with a closing. A replica that lacks it is silent.
+    GetClosing,
 }
 
 /// How a replica sends one gateway's feed. The default is everything, on the connection.

@@ -152,6 +152,7 @@ impl Registry {
         action: &RobotAction,
         role: &Role,
     ) -> Result<GrantIndex, EntryError> {
+        let rules_version = self.rules_version;
         let enrolment = record.enrolment.as_ref().ok_or(EntryError::NotEnrolled);
         match action {
             RobotAction::Enrol {
@@ -169,7 +170,7 @@ impl Registry {
                 self.check_key_unused(key_hash)?;
                 return self
                     .check_destination(*site_id, &admission.zones, role)?
-                    .allocate_index();
+                    .allocate_index(rules_version);
             }
             RobotAction::Receive(arrival) => {
                 let key_hash = arrival.transfer.key_hash;
@@ -177,7 +178,7 @@ impl Registry {
                     self.check_key_unused(&key_hash)?;
                 }
                 return (self.check_destination(arrival.site_id, &arrival.zones, role)?)
-                    .allocate_index();
+                    .allocate_index(rules_version);
             }
             RobotAction::Admit {
                 site_id, admission, ..
@@ -194,7 +195,7 @@ impl Registry {
                 let is_other_site = enrolment?.site_id != *site_id;
                 let site = self.check_destination(*site_id, zones, role)?;
                 if is_other_site {
-                    return site.allocate_index();
+                    return site.allocate_index(rules_version);
                 }
             }
             RobotAction::RotateKey { key_hash, .. } => {

@@ -5,10 +5,15 @@ use std::mem;
 
 use qlease_core::feed::SiteUpdate;
 use qlease_core::grant::ZONE_COUNT_MAX;
+use qlease_core::grant_table::TABLE_INDEX_LIMIT;
 use qlease_core::merkle::LEAF_COUNT_MAX;
 use qlease_core::{Grant, GrantIndex, GrantTree, SiteHeader, SiteId, ZoneId, ZoneSet};
 
-use crate::{EntryError, SiteDefinition, SiteSettings, SiteSummary, StorageError};
+use crate::{EntryError, RulesVersion, SiteDefinition, SiteSettings, SiteSummary, StorageError};
+
+/// A block that has changed this many grants of a site appends further ones, while robots' tables have room.
+/// A gateway needs every grant between those of running robots before it serves a lease (`journal/grant-downloads.md`).
+const REUSED_INDEX_COUNT_MAX: usize = 32;
 
 /// A site.
 #[derive(Clone, Debug)]
@@ -19,7 +24,7 @@ pub struct Site {
     /// Its policy is ahead of the header's during a block that changes it.
     pub(crate) settings: SiteSettings,
     tree: GrantTree,
-    /// Grants by index. The index of a revoked robot stays allocated, without a grant.
+    /// Grants by index, up to the last allocated one. That of a revoked robot stays allocated, without a grant.
     grants: Vec<Option<Grant>>,
     /// Unallocated indexes below `grants.len()`.
     free_indexes: BTreeSet<GrantIndex>,
@@ -164,10 +169,16 @@ impl Site {
         }
     }
 
-    /// Allocates the lowest free index. That depends only on the robot records, so a restored
-    /// replica chooses the same one, and it keeps proofs short.
-    pub(crate) fn allocate_index(&mut self) -> Result<GrantIndex, EntryError> {
-        if let Some(index) = self.free_indexes.pop_first() {
+    /// Allocates the lowest free index, which keeps proofs short, unless the block enrols in bulk. The
+    /// choice depends only on the robot records and the block, so a restored replica makes the same.
+    pub(crate) fn allocate_index(
+        &mut self,
+        rules_version: RulesVersion,
+    ) -> Result<GrantIndex, EntryError> {
+        let appends = rules_version >= RulesVersion::V5
+            && self.previous_grants.len() >= REUSED_INDEX_COUNT_MAX
+            && self.grants.len() < TABLE_INDEX_LIMIT as usize;
+        if !appends && let Some(index) = self.free_indexes.pop_first() {
             return Ok(index);
         }
         let index = self.grants.len() as u32;
@@ -181,6 +192,12 @@ impl Site {
     pub(crate) fn release_index(&mut self, index: GrantIndex) {
         self.set_grant(index, None);
         self.free_indexes.insert(index);
+        while (self.free_indexes.last())
+            .is_some_and(|last| last.0 as usize + 1 == self.grants.len())
+        {
+            self.free_indexes.pop_last();
+            self.grants.pop();
+        }
     }
 
     pub(crate) fn set_grant(&mut self, index: GrantIndex, grant: Option<Grant>) {
@@ -195,7 +212,7 @@ impl Site {
         let mut changes = Vec::new();
         let mut removals = Vec::new();
         for (index, previous_grant) in mem::take(&mut self.previous_grants) {
-            let grant = &self.grants[index.0 as usize];
+            let grant = self.grants.get(index.0 as usize).unwrap_or(&None);
             if *grant == previous_grant {
                 continue;
             }

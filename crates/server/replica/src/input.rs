@@ -75,6 +75,7 @@ pub(crate) enum AttesterInput {
     GetEpochChange(LinkId, Epoch),
     GetKey(LinkId, KeyTag),
     GetSealedClosing(LinkId),
+    GetClosing(LinkId),
     GetTime {
         link: LinkId,
         nonce_root: Digest,
@@ -129,6 +130,7 @@ impl Inputs {
                     AttesterInput::GetEpochChange(link, epoch).into()
                 }
                 FeedRequest::GetSealedClosing => AttesterInput::GetSealedClosing(link).into(),
+                FeedRequest::GetClosing => AttesterInput::GetClosing(link).into(),
                 FeedRequest::GetKey(tag) => AttesterInput::GetKey(link, tag).into(),
             },
             LinkId::Client(client) => {

@@ -128,3 +128,43 @@ fn restoring_detects_any_missing_record_of_an_active_fleet() {
         );
     }
 }
+
+#[test]
+fn bulk_enrolment_fills_few_gaps_and_a_restored_replica_chooses_the_same_indexes() {
+    fn apply_actions(
+        fixture: &mut Fixture,
+        ids: &[String],
+        create_action: fn(&str) -> RobotAction,
+    ) {
+        let changes = Vec::from_iter(ids.iter().map(|id| (id.as_str(), create_action(id))));
+        assert!(
+            fixture
+                .apply_changes(ADMINISTRATOR, &changes)
+                .iter()
+                .all(Result::is_ok)
+        );
+    }
+    let list_ids =
+        |range: std::ops::Range<u32>| Vec::from_iter(range.map(|index| format!("r{index}")));
+    let enrol: fn(&str) -> RobotAction = |id| create_enrolment(id, "north");
+    for is_restored in [false, true] {
+        let mut fixture = Fixture::new();
+        apply_actions(&mut fixture, &list_ids(0..150), enrol);
+        let retired = [list_ids(0..100), list_ids(101..150)].concat();
+        apply_actions(&mut fixture, &retired, |_| RobotAction::Revoke);
+        apply_actions(&mut fixture, &retired, |_| RobotAction::Retire);
+        if is_restored {
+            fixture.registry = fixture.restore_registry();
+        }
+        apply_actions(&mut fixture, &list_ids(200..300), enrol);
+        apply_actions(&mut fixture, &list_ids(300..301), enrol);
+        let indexes = list_ids(200..301).into_iter().map(|id| {
+            let record = fixture.registry.get_robot(&parse_id(&id)).unwrap();
+            record.enrolment.as_ref().unwrap().grant_index.0
+        });
+        assert_eq!(
+            Vec::from_iter(indexes),
+            Vec::from_iter((0..32).chain(101..169).chain([32]))
+        );
+    }
+}

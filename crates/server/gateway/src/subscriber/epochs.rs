@@ -1,7 +1,7 @@
 //! Follows epoch changes (R11).
 //!
 //! A connected gateway [assembles](super::next_bundle) each change. One that has missed the closings
-//! requests whole changes, from one replica at a time.
+//! asks each replica for its own. Otherwise it requests whole changes, from one replica at a time.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use super::next_bundle::{KEY_CREDIT_BYTES, NextBundle};
 use super::{AttestationLog, FeedError, Subscriber, is_certified, select_largest};
 use crate::catalog::Publication;
 
-/// How long the remaining closings may take after f + 1 replicas have announced the next epoch. It covers
+/// How long the next closing or key may take once f + 1 replicas have announced the next epoch. It covers
 /// a retransmission, which a whole change would only delay.
 const CLOSING_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -28,6 +28,8 @@ pub(super) struct FeedEpoch {
     pub(super) announced: Option<Epoch>,
     /// The last attestation, unless it is verified. Its datagrams can overtake the announcement of its epoch.
     pub(super) unverified_attestation: Option<FeedMessage>,
+    /// The epoch that the closing names for which it was last asked.
+    pub(super) requested_closing: Option<Epoch>,
     /// When it was asked for a change that it has not sent.
     pub(super) change_request_time: Option<MonotonicTime>,
 }
@@ -43,7 +45,18 @@ impl FeedEpoch {
 pub(super) struct CatchUp {
     pub(super) next_request_time: Option<MonotonicTime>,
     is_waiting: bool,
+    /// Whether a whole change has arrived.
+    has_source: bool,
     timeout_count: usize,
+}
+
+impl CatchUp {
+    /// Postpones the first request for a whole change, because a part of it has arrived.
+    pub(super) fn record_progress(&mut self, now: MonotonicTime) {
+        if let Some(time) = self.next_request_time.as_mut().filter(|_| !self.is_waiting) {
+            *time = now + CLOSING_TIMEOUT;
+        }
+    }
 }
 
 impl Subscriber {
@@ -54,6 +67,7 @@ impl Subscriber {
         change: &EpochChange,
     ) -> Result<(), FeedError> {
         self.handle_epoch_change(now, change)?;
+        self.catch_up.has_source = true;
         self.feeds[usize::from(sender.0)]
             .connection
             .epoch
@@ -116,7 +130,12 @@ impl Subscriber {
             self.catch_up = CatchUp::default();
             return;
         }
-        let can_assemble = announced == Some(epoch.next()) && self.has_closing();
+        // A source that has just sent a whole change is faster for the last one.
+        let can_assemble =
+            has_quorum && announced == Some(epoch.next()) && !self.catch_up.has_source;
+        if can_assemble {
+            self.request_missed_closings();
+        }
         let due_time = now + CLOSING_TIMEOUT * u32::from(can_assemble);
         if now < *self.catch_up.next_request_time.get_or_insert(due_time) {
             return;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use qlease_core::feed::FeedRequest;
 use qlease_core::feed::outline::{BundleOutline, KeyTag, iter_tagged_keys};
-use qlease_core::{Closing, EpochChange, MonotonicTime, PublicKey, ReplicaId, TrustBundle};
+use qlease_core::{Closing, Epoch, EpochChange, MonotonicTime, PublicKey, ReplicaId, TrustBundle};
 
 use super::state::FeedEvent;
 use super::{Feed, FeedError, Subscriber, check_signer};
@@ -24,12 +24,17 @@ pub(super) const KEY_CREDIT_BYTES: usize = 4 << 10;
 pub(super) struct FeedOutlines {
     forecast: Option<BundleOutline>,
     closed: Option<(BundleOutline, Closing)>,
+    last_progress_epoch: Option<Epoch>,
     key_request_time: MonotonicTime,
 }
 
 impl FeedOutlines {
     fn has_outline(&self, outline: &BundleOutline) -> bool {
         self.forecast.as_ref() == Some(outline) || self.find_closing(outline).is_some()
+    }
+
+    fn has_closing(&self, next_epoch: Epoch) -> bool {
+        (self.closed.as_ref()).is_some_and(|(outline, _)| outline.epoch == next_epoch)
     }
 
     fn find_closing(&self, outline: &BundleOutline) -> Option<&Closing> {
@@ -80,6 +85,13 @@ impl Subscriber {
                 check_signer(replica, closing.replica)?;
                 // A feed is silent from its closing to its next epoch, which must not end its route.
                 state.apply_event(FeedEvent::ValueReceived(now + 2 * self.idle_timeout));
+                let epoch = self.bundle.epoch.next();
+                // Only a replica's first closing is progress, so a faulty one postpones the fallback once.
+                if outline.epoch == epoch
+                    && outlines.last_progress_epoch.replace(epoch) != Some(epoch)
+                {
+                    self.catch_up.record_progress(now);
+                }
                 outlines.closed = Some((outline, closing));
             }
             None => outlines.forecast = Some(outline),
@@ -97,14 +109,24 @@ impl Subscriber {
         if next.missing_tags.contains(&tag) {
             next.missing_tags.retain(|missing| *missing != tag);
             next.keys.insert(tag, key);
+            self.catch_up.record_progress(now);
         }
         self.assemble_change(now)
     }
 
-    /// Returns whether some replica has sent a closing of the current epoch.
-    pub(super) fn has_closing(&self) -> bool {
-        let mut closed = self.feeds.iter().flat_map(|feed| &feed.outlines.closed);
-        closed.any(|(outline, _)| outline.epoch == self.bundle.epoch.next())
+    /// Asks for its closing each replica that is in the next epoch, and has neither sent nor been asked for it.
+    pub(super) fn request_missed_closings(&mut self) {
+        let epoch = self.bundle.epoch.next();
+        for (replica, feed) in (0..).map(ReplicaId).zip(&mut self.feeds) {
+            let state = &mut feed.connection.epoch;
+            if state.announced == Some(epoch)
+                && !feed.outlines.has_closing(epoch)
+                && state.requested_closing.replace(epoch) != Some(epoch)
+            {
+                feed.budget.add_credit(KEY_CREDIT_BYTES);
+                self.requests.push_back((replica, FeedRequest::GetClosing));
+            }
+        }
     }
 
     /// Requests one missing key, or all of them once the epoch is closed.

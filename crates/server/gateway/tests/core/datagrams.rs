@@ -388,16 +388,13 @@ fn chain_value_that_overtakes_its_attestation_is_applied() {
 fn attestation_that_overtakes_the_announcement_of_its_epoch_needs_no_repair() {
     let mut feed = Feed::open(100);
     let change = feed.harness.cluster.advance_epoch();
+    feed.harness.announce_epoch(1..5);
+    // No replica answers the request for its closing.
+    feed.harness.advance_time(400);
     let frame = codec::encode(&feed.harness.sign_attestation(0));
     let Harness { gateway, now, .. } = &mut feed.harness;
     for datagram in feed.sender.convert_frame(*now, LINK, &frame).unwrap().1 {
         gateway.handle_feed_datagram(*now, REPLICA, &datagram).ok();
-    }
-    for replica in 1..5 {
-        let announcement = FeedMessage::CurrentEpoch(change.next_bundle.epoch);
-        feed.harness
-            .send_feed_message(replica, announcement)
-            .unwrap();
     }
     feed.harness.send_attestations(1..5);
     feed.harness.answer_change_request(&[change]);

@@ -22,6 +22,8 @@ struct Rotation {
     change: EpochChange,
     /// Each replica's message with its closing.
     closings: Vec<FeedMessage>,
+    /// False once the replicas have restarted.
+    has_closings: bool,
     received_size: usize,
 }
 
@@ -48,6 +50,7 @@ impl Rotation {
             closings: closings.collect(),
             harness,
             change,
+            has_closings: true,
             received_size: 0,
         }
     }
@@ -91,6 +94,9 @@ impl Rotation {
                     }
                     (replica @ 2.., FeedRequest::GetEpochChange(_)) => {
                         self.send_message(replica, FeedMessage::EpochChange(self.change.clone()))
+                    }
+                    (replica @ 2.., FeedRequest::GetClosing) if self.has_closings => {
+                        self.send_message(replica, self.closings[usize::from(replica)].clone())
                     }
                     _ => {}
                 }
@@ -156,20 +162,40 @@ fn r11_four_closings_and_a_false_one_close_no_epoch() {
 #[test]
 fn r11_missing_closing_causes_a_request_for_the_whole_change() {
     let mut rotation = Rotation::prepare();
+    rotation.has_closings = false;
     rotation.close_epoch(2..6);
     rotation.harness.announce_epoch(6..7);
     assert_eq!(rotation.measure_change_ms(3000), Some(400));
 }
 
 #[test]
-fn r11_two_replicas_cause_no_request_and_delay_a_missed_change_by_2_s() {
+fn r11_two_replicas_cause_no_request_and_delay_no_missed_change_beyond_the_renewal_time() {
     let mut rotation = Rotation::prepare();
     rotation.send_forecasts(0..2);
     rotation.harness.announce_epoch(0..2);
     rotation.harness.advance_time(2000);
     assert_eq!(rotation.harness.take_feed_requests(), []);
     rotation.harness.announce_epoch(ALL);
-    assert_eq!(rotation.measure_change_ms(5000), Some(2000));
+    let duration_ms = rotation.measure_change_ms(5000).unwrap();
+    assert!(
+        duration_ms <= RENEWAL_MS_MAX,
+        "the change took {duration_ms} ms"
+    );
+    assert!(rotation.received_size < codec::encode(&rotation.change).len());
+}
+
+#[test]
+fn r11_two_replicas_delay_a_change_whose_closings_are_lost_by_2_s_whatever_they_send() {
+    let mut rotation = Rotation::prepare();
+    rotation.has_closings = false;
+    rotation.harness.announce_epoch(ALL);
+    let step_count = (0..50).find(|_| {
+        (0..2).for_each(|replica| {
+            rotation.send_message(replica, rotation.closings[usize::from(replica)].clone())
+        });
+        rotation.measure_change_ms(110).is_some()
+    });
+    assert_eq!(step_count, Some(23));
 }
 
 fn create_history(seed: u64) -> (TestCluster, Vec<EpochChange>) {

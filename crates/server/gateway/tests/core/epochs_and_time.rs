@@ -139,6 +139,8 @@ fn r11_closed_epoch_is_no_longer_served() {
     let mut incomplete = change.clone();
     incomplete.closings.pop();
     harness.announce_epoch(0..3);
+    // No replica answers the request for its closing.
+    harness.advance_time(400);
     assert_eq!(harness.take_change_requests(), [(0, Epoch(0))]);
     assert!(
         harness

@@ -25,6 +25,7 @@ pub(super) struct EpochFeed {
     forecast_keys: BTreeMap<KeyTag, PublicKey>,
     closing_keys: BTreeMap<KeyTag, PublicKey>,
     forecast_frame: Option<Bytes>,
+    closing_frame: Option<Bytes>,
     /// The epoch and the hash of that forecast, and its sealed closing once a gateway has asked for it.
     forecast: Option<(Epoch, Digest, Option<Bytes>)>,
     pub(super) unsent_forecast: Option<TrustBundle>,
@@ -47,10 +48,17 @@ impl Attester {
     /// R11: the attester has already stopped signing in the closed epoch.
     pub(super) fn announce_closing(&mut self, next_bundle: &TrustBundle, closing: Closing) {
         self.epoch_feed.closing_keys = iter_tagged_keys(next_bundle).collect();
-        self.broadcast_message(&FeedMessage::NextBundle {
+        let frame = self.broadcast_message(&FeedMessage::NextBundle {
             outline: BundleOutline::new(next_bundle),
             closing: Some(closing),
         });
+        self.epoch_feed.closing_frame = Some(frame);
+    }
+
+    pub(super) fn send_closing(&mut self, link: LinkId) {
+        if let Some(frame) = &self.epoch_feed.closing_frame {
+            self.outbox.send_frame([link], frame);
+        }
     }
 
     pub(super) fn announce_due_forecast(&mut self, now: MonotonicTime) {

@@ -305,6 +305,7 @@ impl Attester {
             AttesterInput::GetDelta(link, request) => self.queue_delta_request(link, request),
             AttesterInput::GetEpochChange(link, epoch) => self.send_epoch_change(link, epoch),
             AttesterInput::GetSealedClosing(link) => self.send_sealed_closing(link),
+            AttesterInput::GetClosing(link) => self.send_closing(link),
             AttesterInput::GetKey(link, tag) => self.send_key(link, tag),
             AttesterInput::SetFilter(link, filter) => self.set_filter(link, filter),
             AttesterInput::Unsubscribe(link) => {
