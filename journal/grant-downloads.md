@@ -78,6 +78,9 @@ An import used to fill the indexes of retired robots, and running robots waited 
 
 A site that replaces its whole fleet again and again gets longer proofs, by 32 bytes for each doubling. Appending therefore ends at 32,768 indexes, the size of a robot's grant table.
 
+The reinstatement of 5,000 revoked robots had the same effect, for 0.34 s, and their indexes cannot move. So a gateway remembers each index's deleted grant, and a chunk omits its robot and
+key as for a change of zones. A gateway that has skipped the versions with that grant cannot know so. Its chunk then fails, and it asks for whole grants without blaming the source.
+
 ## Limits
 
 - Running robots wait for every changed grant below the highest index in use, as after an import into the gaps of a site with 32,768 indexes. For two

@@ -221,7 +221,7 @@ def test_large_import_and_admission_slow_no_robot(cluster: RoutedCluster, queue_
 
 
 @pytest.mark.cores(2)
-def test_import_into_the_gaps_of_retired_robots_slows_no_robot(cluster: RoutedCluster) -> None:
+def test_reinstatement_and_import_between_running_robots_slow_none(cluster: RoutedCluster) -> None:
     robot_count = 5000
     cluster.import_robots(list_robot_ids(robot_count))
     gateways = cluster.create_gateways(2)
@@ -229,8 +229,6 @@ def test_import_into_the_gaps_of_retired_robots_slows_no_robot(cluster: RoutedCl
         gateway.start_process()
     agents = cluster.start_agents(*(f"observer-{index}" for index in range(4)))
     Path("ids.txt").write_text("\n".join(list_robot_ids(robot_count)))
-    cluster.submit_change("robot revoke --ids-from ids.txt")
-    cluster.submit_change("robot retire --ids-from ids.txt")
     wait_for_full_speed(agents, 3)
     cluster.limit_latency(2, 50)
 
@@ -239,8 +237,10 @@ def test_import_into_the_gaps_of_retired_robots_slows_no_robot(cluster: RoutedCl
         return counts == {robot_count + len(agents)}
 
     with ThreadPoolExecutor() as executor:
-        measurement = executor.submit(measure_limits, agents, 15)
+        measurement = executor.submit(measure_limits, agents, 25)
+        for command in "revoke", "reinstate", "revoke", "retire":
+            cluster.submit_change(f"robot {command} --ids-from ids.txt")
         cluster.import_robots(list_robot_ids(robot_count, robot_count))
-        wait_until(has_all_grants, "all grants", 14)
+        wait_until(has_all_grants, "all grants", 20)
         limited_s, description = measurement.result()
     assert limited_s == 0, description

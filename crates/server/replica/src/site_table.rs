@@ -1,6 +1,7 @@
 //! A copy of one site's grants, from which the attester answers gateways without waiting for the ledger.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::BorshSerialize;
@@ -10,7 +11,8 @@ use qlease_core::feed::delta::{
 };
 use qlease_core::feed::{FeedMessage, SiteUpdate};
 use qlease_core::{
-    Grant, GrantIndex, GrantTree, MonotonicTime, RemovalSet, RobotId, SiteHeader, SiteVersion,
+    Digest, Grant, GrantIndex, GrantTree, MonotonicTime, RemovalSet, RobotId, SiteHeader,
+    SiteVersion,
 };
 
 /// A delta has every missed header of this period, in which robots got the leases and proofs that they
@@ -27,6 +29,8 @@ pub struct SiteTable {
     change_versions: Vec<SiteVersion>,
     /// The version since which each index has had its robot and key.
     holder_versions: Vec<SiteVersion>,
+    /// By index, the key of the last deleted grant and the versions that had it.
+    former_holders: HashMap<usize, (Digest, Range<SiteVersion>)>,
 }
 
 impl SiteTable {
@@ -55,7 +59,10 @@ impl SiteTable {
             let [previous_holder, holder] = [&self.grants[index], &grant]
                 .map(|grant| grant.as_ref().map(|grant| (&grant.robot, grant.key_hash)));
             if previous_holder != holder {
-                self.holder_versions[index] = header.version;
+                let since = std::mem::replace(&mut self.holder_versions[index], header.version);
+                if let (Some((_, key_hash)), None) = (previous_holder, holder) {
+                    (self.former_holders).insert(index, (key_hash, since..header.version));
+                }
             }
             (self.grants[index], self.change_versions[index]) = (grant, header.version);
         }
@@ -119,7 +126,7 @@ impl SiteTable {
                 deletions.push(index);
                 continue;
             };
-            if self.holder_versions[index.0 as usize] <= request.known.get_version(index) {
+            if self.is_holder_known(grant, request) {
                 let key = (&grant.zones, &grant.terms, grant.version);
                 let indexes = zone_changes.entry(key).or_insert_with(|| {
                     size += measure_size(&(key, [index].into_iter().collect::<RemovalSet>()));
@@ -154,6 +161,25 @@ impl SiteTable {
             grants,
             suffix,
         })
+    }
+
+    /// Returns whether the sender of `request` has or remembers the robot and key of `grant`.
+    fn is_holder_known(&self, grant: &Grant, request: &DeltaRequest) -> bool {
+        let (index, known_version) = (
+            grant.index.0 as usize,
+            request.known.get_version(grant.index),
+        );
+        self.holder_versions[index] <= known_version
+            || self
+                .former_holders
+                .get(&index)
+                .is_some_and(|(key_hash, versions)| {
+                    *key_hash == grant.key_hash
+                        && versions.start <= known_version
+                        && request
+                            .remembered_after
+                            .is_some_and(|version| version < versions.end)
+                })
     }
 
     /// Lists the last header, the recent ones after `known_version`, and older ones up to `size_max`.

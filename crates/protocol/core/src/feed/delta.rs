@@ -64,6 +64,9 @@ impl KnownVersions {
 pub struct DeltaRequest {
     /// What the gateway has.
     pub known: KnownVersions,
+    /// The gateway remembers the grants that were deleted after this version, so their reinstatement
+    /// needs no robot or key.
+    pub remembered_after: Option<SiteVersion>,
     /// The chunk ends with the grant that reaches this size in bytes.
     pub target_size: u32,
     /// The largest frame that the gateway reads. Headers and deletions can exceed `target_size`.
@@ -74,6 +77,7 @@ impl DeltaRequest {
     /// Requests the largest first chunk, which holds about 17,000 grants.
     pub const WHOLE_SITE: Self = Self {
         known: KnownVersions::from_version(SiteVersion(0)),
+        remembered_after: None,
         target_size: DELTA_TARGET_SIZE_MAX,
         size_max: u32::MAX,
     };
@@ -88,7 +92,7 @@ pub struct SiteDelta {
     pub headers: Vec<SiteHeader>,
     /// The changed indexes of the prefix that have no grant.
     pub deletions: RemovalSet,
-    /// The changed grants of the prefix whose robots and keys the gateway has.
+    /// The changed grants of the prefix whose robots and keys the gateway has or remembers.
     pub zone_changes: Vec<ZoneChange>,
     /// The other changed grants of the prefix, in index order.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, { LEAF_COUNT_MAX as usize }>")]

@@ -24,7 +24,10 @@ impl Subscriber {
         });
         let request = self.download.poll_request(
             now,
-            self.site_sync.get_known_versions(),
+            (
+                self.site_sync.get_known_versions(),
+                self.site_sync.get_remembered_after(),
+            ),
             Vec::from_iter(
                 replicas
                     .iter()
@@ -91,6 +94,7 @@ impl Subscriber {
         loop {
             match self.site_sync.advance_draft() {
                 Ok(None) => return result,
+                Ok(Some(Step::Forgotten(replica))) => self.download.record_failure(now, replica),
                 Ok(Some(step)) => self.finish_step(now, step),
                 // The faulty data is gone, so the next iteration uses another replica's.
                 Err(error) => {
@@ -125,7 +129,7 @@ impl Subscriber {
             .retain_certified_hashes(|&hash| is_certified(&self.feeds, &self.bundle, hash));
         let update_size = match step {
             Step::Updates(size) => size,
-            Step::Delta(..) => UPDATE_SIZE_MAX,
+            Step::Delta(..) | Step::Forgotten(_) => UPDATE_SIZE_MAX,
         };
         self.credit_versions(self.site_sync.get_known_versions().versions[0], update_size);
         match (self.site_sync.find_missing_delta(), step) {
@@ -134,7 +138,7 @@ impl Subscriber {
                 let source = self.describe_source(now, replica);
                 (self.download).record_progress(now, source, index_count, priority);
             }
-            (Some(_), Step::Updates(_)) => {}
+            (Some(_), _) => {}
         }
         if let Some(transition) = transition {
             self.publications.push_back(Publication::Site(transition));

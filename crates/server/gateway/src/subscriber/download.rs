@@ -9,7 +9,7 @@ use std::time::Duration;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::FEED_MESSAGE_SIZE_MAX;
 use qlease_core::feed::delta::{DELTA_TARGET_SIZE_MAX, DeltaRequest, KnownVersions};
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{MonotonicTime, ReplicaId, SiteVersion};
 
 use super::select_largest;
 
@@ -86,7 +86,7 @@ impl Download {
     pub(super) fn poll_request(
         &mut self,
         now: MonotonicTime,
-        known: KnownVersions,
+        (known, remembered_after): (KnownVersions, Option<SiteVersion>),
         mut candidates: Vec<SourceCandidate>,
         fault_count: usize,
         queue_delay: Duration,
@@ -123,6 +123,7 @@ impl Download {
         let size_max = required_size.saturating_mul(2).max(CHUNK_EXCESS_SIZE_MAX);
         let request = DeltaRequest {
             known,
+            remembered_after,
             target_size,
             size_max: (size_max.saturating_add(target_size)).min(FEED_MESSAGE_SIZE_MAX as u32),
         };

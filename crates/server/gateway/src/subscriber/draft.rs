@@ -20,6 +20,11 @@ pub(super) struct Draft {
     tree: Arc<PartialTree>,
     /// The grants of `tree`, including the outdated ones.
     grants: BTreeMap<GrantIndex, Grant>,
+    /// The last grant of each index that has none, for its reinstatement.
+    deleted_grants: BTreeMap<GrantIndex, Grant>,
+    /// `deleted_grants` has those of all later versions, unless a skipped version made and deleted one.
+    /// `None` before the draft is complete, and from a failure until it is complete again.
+    pub(super) remembered_after: Option<SiteVersion>,
     /// What has changed since the last transition.
     unpublished: Option<(Vec<SiteHeader>, GrantChanges)>,
     has_published: bool,
@@ -32,6 +37,8 @@ impl Draft {
             known: KnownVersions::default(),
             tree: Arc::default(),
             grants: BTreeMap::new(),
+            deleted_grants: BTreeMap::new(),
+            remembered_after: None,
             unpublished: None,
             has_published: false,
         }
@@ -66,6 +73,12 @@ impl Draft {
         self.apply_changes(headers.collect(), changes, boundary)
     }
 
+    /// Returns whether `delta` omits the robot of an index that has no grant.
+    pub(super) fn needs_deleted_grant(&self, delta: &SiteDelta) -> bool {
+        let mut indexes = (delta.zone_changes.iter()).flat_map(|change| change.indexes.iter());
+        indexes.any(|index| !self.grants.contains_key(&index))
+    }
+
     /// Like [`Self::apply_updates`], for a `delta` of this version or a later one.
     pub(super) fn apply_delta(&mut self, delta: SiteDelta) -> Option<()> {
         let mut changes = GrantChanges::new();
@@ -73,7 +86,8 @@ impl Draft {
         changes.extend((delta.grants.into_iter()).map(|grant| (grant.index, Some(grant))));
         for change in &delta.zone_changes {
             for index in change.indexes.iter() {
-                let grant = change.apply_to(self.grants.get(&index)?);
+                let known = self.grants.get(&index).or(self.deleted_grants.get(&index));
+                let grant = change.apply_to(known?);
                 // A repeated index would let a small frame cost any amount of work.
                 changes.insert(index, Some(grant)).is_none().then_some(())?;
             }
@@ -141,15 +155,20 @@ impl Draft {
         });
         self.tree = Arc::new((self.tree).create_successor(leaves, boundary, header.grant_root)?);
         for (index, grant) in &changes {
-            match grant {
-                Some(grant) => self.grants.insert(*index, grant.clone()),
-                None => self.grants.remove(index),
-            };
+            if let Some(grant) = grant {
+                self.grants.insert(*index, grant.clone());
+                self.deleted_grants.remove(index);
+            } else if let Some(deleted) = self.grants.remove(index) {
+                self.deleted_grants.insert(*index, deleted);
+            }
         }
         let previous_version = self.get_version();
         match self.get_boundary_index() {
             Some(index) => (self.known).advance_prefix(GrantIndex(index.0 + 1), header.version),
-            None => self.known = KnownVersions::from_version(header.version),
+            None => {
+                self.known = KnownVersions::from_version(header.version);
+                self.remembered_after.get_or_insert(header.version);
+            }
         }
         self.header_hash = header.compute_hash();
         headers.retain(|header| header.version > previous_version);

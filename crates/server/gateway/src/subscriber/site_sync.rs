@@ -39,6 +39,8 @@ pub(super) enum Step {
     Updates(usize),
     /// With its source, and the number of indexes by which the prefix has grown.
     Delta(ReplicaId, u32),
+    /// Nothing: a delta of this source has failed on a deleted grant that the gateway may have missed.
+    Forgotten(ReplicaId),
 }
 
 #[derive(Debug)]
@@ -77,6 +79,10 @@ impl SiteSync {
 
     pub(super) fn get_known_versions(&self) -> KnownVersions {
         self.draft.known
+    }
+
+    pub(super) fn get_remembered_after(&self) -> Option<SiteVersion> {
+        self.draft.remembered_after
     }
 
     /// Returns why a delta is needed, and the hash of a header that its source must have reached.
@@ -194,7 +200,11 @@ impl SiteSync {
         let version = delta.headers.last()?.version;
         let hashes = Vec::from_iter(delta.headers[1..].iter().map(|header| header.previous_hash));
         let previous_end = self.draft.known.range_ends[0];
+        let needs_deleted_grant = self.draft.needs_deleted_grant(&delta);
         if self.draft.apply_delta(delta).is_none() {
+            if needs_deleted_grant && self.draft.remembered_after.take().is_some() {
+                return Some(Ok(Step::Forgotten(replica)));
+            }
             return Some(Err((replica, version)));
         }
         self.superseded_hashes.extend(hashes);

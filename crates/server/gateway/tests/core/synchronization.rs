@@ -243,6 +243,43 @@ fn change_of_every_robots_zones_is_one_small_chunk() {
     request_lease(&mut harness, 1000).unwrap();
 }
 
+fn reinstate_robots(harness: &mut Harness, indexes: std::ops::Range<u32>) {
+    let grants = indexes.map(|index| Grant {
+        version: 3,
+        ..create_grant(index)
+    });
+    harness.commit_version(0..0, grants);
+    harness.send_attestations(ALL);
+}
+
+#[test]
+fn reinstatement_of_most_robots_is_one_small_chunk() {
+    let mut harness = start_import();
+    while harness.answer_delta_request() {}
+    harness.revoke_grants(10..2000);
+    reinstate_robots(&mut harness, 10..2000);
+    let (replica, delta) = expect_delta(&mut harness, 0);
+    assert!(codec::encode(&delta).len() < 1000);
+    harness
+        .send_feed_message(replica, FeedMessage::Delta(delta))
+        .unwrap();
+    request_lease(&mut harness, 1000).unwrap();
+}
+
+#[test]
+fn reinstatement_of_robots_that_the_gateway_never_saw_costs_one_request_and_blames_no_replica() {
+    let mut harness = Harness::with_grants();
+    harness.commit_version(0..0, (40..100).map(create_grant));
+    harness.commit_version(40..100, []);
+    harness.send_attestations(ALL);
+    assert!(harness.answer_delta_request());
+    reinstate_robots(&mut harness, 40..100);
+    assert!(harness.answer_delta_request());
+    assert_eq!(request_lease(&mut harness, 50), Err(RefusalReason::NoGrant));
+    assert!(harness.answer_delta_request());
+    request_lease(&mut harness, 50).unwrap();
+}
+
 #[test]
 fn false_chunks_change_no_grant() {
     let falsifications: [fn(&mut SiteDelta); 6] = [
