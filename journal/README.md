@@ -7,7 +7,7 @@ the product as it was then, and a later one may replace its design. The [manual]
 | Topic | Entries |
 |---|---|
 | Leases | [lease-design](lease-design.md), [lease-timing](lease-timing.md), [renewal-interval](renewal-interval.md), [per-robot-signatures](per-robot-signatures.md), [signature-choice](signature-choice.md), [signature-suites](signature-suites.md), [delegated-keys](delegated-keys.md), [lease-update-size](lease-update-size.md), [certificate-multicast](certificate-multicast.md), [epoch-preview](epoch-preview.md), [site-versions](site-versions.md), [header-changes](header-changes.md) |
-| Decisions and consensus | [consensus-engine](consensus-engine.md), [decision-ordering](decision-ordering.md), [proposals](proposals.md), [backpressure](backpressure.md), [burst-throughput](burst-throughput.md), [overload](overload.md), [receipt-batches](receipt-batches.md), [bulk-enrolment](bulk-enrolment.md), [slow-links](slow-links.md), [verified-reads](verified-reads.md), [rules-versions](rules-versions.md), [block-times](block-times.md) |
+| Decisions and consensus | [consensus-engine](consensus-engine.md), [decision-ordering](decision-ordering.md), [proposals](proposals.md), [backpressure](backpressure.md), [burst-throughput](burst-throughput.md), [overload](overload.md), [receipt-batches](receipt-batches.md), [bulk-enrolment](bulk-enrolment.md), [slow-links](slow-links.md), [verified-reads](verified-reads.md), [rules-versions](rules-versions.md), [block-times](block-times.md), [end-times](end-times.md), [limited-keys](limited-keys.md) |
 | Replicas and storage | [replica-threads](replica-threads.md), [blocked-ledger](blocked-ledger.md), [replica-recovery](replica-recovery.md), [block-log](block-log.md), [durable-votes](durable-votes.md), [block-cost](block-cost.md), [database-damage](database-damage.md), [replaced-keys](replaced-keys.md), [maintenance-under-load](maintenance-under-load.md), [pruning](pruning.md) |
 | Feeds | [gateway-feed](gateway-feed.md), [grant-downloads](grant-downloads.md), [prefetched-keys](prefetched-keys.md), [feed-policy](feed-policy.md), [feed-scale](feed-scale.md), [pending-notices](pending-notices.md), [feed-violations](feed-violations.md), [key-rotation](key-rotation.md), [feed-datagrams](feed-datagrams.md), [feed-repair](feed-repair.md), [fragment-retry](fragment-retry.md), [feed-budgets](feed-budgets.md), [feed-states](feed-states.md), [feed-filters](feed-filters.md), [standby-feeds](standby-feeds.md), [gateway-keys](gateway-keys.md) |
 | Gateways | [gateway-io](gateway-io.md), [flat-memory](flat-memory.md), [gateway-signer-choice](gateway-signer-choice.md), [gateway-sessions](gateway-sessions.md), [gateway-session-cost](gateway-session-cost.md), [mailboxes](mailboxes.md), [mailbox-cost](mailbox-cost.md), [stalled-gateway](stalled-gateway.md), [gateway-choice](gateway-choice.md), [reply-source-address](reply-source-address.md), [derived-caches](derived-caches.md), [report-access](report-access.md), [contact-copies](contact-copies.md), [gateway-syncs](gateway-syncs.md), [gateway-throughput](gateway-throughput.md), [one-download-path](one-download-path.md), [contact-segments](contact-segments.md) |

@@ -37,6 +37,38 @@ tests:
           - { labels: '{alertname="QleaseReplicaClock"}', value: 1 }
           - { labels: '{alertname="QleaseQuorumLost"}', value: 1 }
 
+  - name: ends are near and a limit refuses changes, according to three replicas
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_attesting{instance="0"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="1"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="2"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="3"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="4"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="5"}', values: 1x4 }
+      - { series: 'qlease_replica_attesting{instance="6"}', values: 1x4 }
+      - { series: 'qlease_replica_ending_grants{instance="0", site="north"}', values: 0 500x3 }
+      - { series: 'qlease_replica_ending_grants{instance="1", site="north"}', values: 0 500x3 }
+      - { series: 'qlease_replica_ending_grants{instance="2", site="north"}', values: 0 500x3 }
+      - { series: 'qlease_replica_ending_admissions{instance="0", site="north"}', values: 0x4 }
+      - { series: 'qlease_replica_ending_admissions{instance="1", site="north"}', values: 0x4 }
+      - { series: 'qlease_replica_ending_admissions{instance="2", site="north"}', values: 0x4 }
+      - { series: 'qlease_replica_ending_operators{instance="0", operator="eva"}', values: 0 1x3 }
+      - { series: 'qlease_replica_ending_operators{instance="1", operator="eva"}', values: 0 1x3 }
+      - { series: 'qlease_replica_ending_operators{instance="2", operator="eva"}', values: 0 1x3 }
+      - { series: 'qlease_replica_limit_refusals{instance="0", operator="ids"}', values: 0 480x3 }
+      - { series: 'qlease_replica_limit_refusals{instance="1", operator="ids"}', values: 0 480x3 }
+      - { series: 'qlease_replica_limit_refusals{instance="2", operator="ids"}', values: 0 480x3 }
+      - { series: 'qlease_replica_limit_refusals{instance="6", operator="eva"}', values: 9x4 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 0m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="QleaseGrantsEndSoon"}', value: 1 }
+          - { labels: '{alertname="QleaseOperatorEndsSoon"}', value: 1 }
+          - { labels: '{alertname="QleaseHourlyLimitReached"}', value: 1 }
+
   - name: one of two cells loses its quorum
     interval: 1m
     input_series:

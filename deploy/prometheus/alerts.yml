@@ -61,6 +61,21 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A revocation has not committed within 3 s, so its site gets no leases.
+      - alert: QleaseHourlyLimitReached
+        expr: count by (cell, operator) (qlease_replica_limit_refusals > 0) >= 3
+        labels: { severity: critical }
+        annotations:
+          summary: The hourly limit of this key has refused changes, so those robots are unchanged. See `qlease status`.
+      - alert: QleaseGrantsEndSoon
+        expr: count by (cell, site) (qlease_replica_ending_grants + qlease_replica_ending_admissions > 0) >= 3
+        labels: { severity: warning }
+        annotations:
+          summary: Grants or admissions end within 7 days. See `qlease robot list --ends-by 7d`.
+      - alert: QleaseOperatorEndsSoon
+        expr: count by (cell, operator) (qlease_replica_ending_operators > 0) >= 3
+        labels: { severity: warning }
+        annotations:
+          summary: This key ends within 7 days. `qlease operator set-limits` extends it.
       - alert: QleaseReplicaMisbehaviour
         expr: count by (cell, replica) (sum by (cell, replica, instance) (qlease_replica_misbehaviour_total) > 0) >= 3
         labels: { severity: critical }

@@ -246,7 +246,9 @@ def test_approval_checks_every_cell_and_a_duplicate_raises_an_alert(cells: Cells
 
 def test_responder_of_one_cell_succeeds_once_the_other_returns(sandbox: Sandbox) -> None:
     cells = start_cells(sandbox, "north", "south")
-    console = Console(add_operator(cells, "floor", "--role responder --site north"))
+    console = Console(
+        add_operator(cells, "floor", "--role responder --site north --read-all-sites")
+    )
     overview = read_api(console, "/overview")
     assert [site["is_in_role"] for site in overview["sites"]] == [True, False]
     assert [cell["can_remove_trust"] for cell in overview["cells"]] == [True, False]

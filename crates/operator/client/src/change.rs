@@ -119,6 +119,8 @@ impl Client {
             }
             Some(Ok(())) => {}
         }
+        self.name_unlimited_operators(change.find_limit_refusal(), &mut report)
+            .await;
         if let Some(store) = &self.pending_store {
             if matches!(result, Some(Ok(()))) {
                 self.remove_superseded_changes(store, change);

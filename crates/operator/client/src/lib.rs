@@ -8,6 +8,7 @@
 //! the preview and binds the entries to its versions (R5), [`Fleet::sign_change`] signs them, and
 //! [`FleetChange::submit_change`] submits them.
 
+mod alerts;
 mod ambiguous_list;
 pub mod archive;
 pub mod audit_feed;

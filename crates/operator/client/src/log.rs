@@ -9,7 +9,8 @@ use std::ops::RangeInclusive;
 use futures::stream::{FuturesUnordered, StreamExt};
 use qlease_core::ReplicaId;
 use qlease_registry::{
-    DecisionDigest, LogEntry, LogHead, Query, QueryResult, Request, Response, StoredDecision,
+    DecisionDigest, LogEntry, LogHead, Query, QueryResult, Rejection, Request, Response,
+    StoredDecision,
 };
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -127,7 +128,10 @@ impl Client {
         &self,
         sequence: u64,
     ) -> Result<Option<LogEntry>, ClientError> {
-        let page = LogReader::new(self, sequence, sequence).read_page().await?;
+        let page = LogReader::new(self, sequence, sequence)
+            .accept_parts()
+            .read_page()
+            .await?;
         Ok(page.and_then(|mut entries| entries.pop()))
     }
 
@@ -148,7 +152,7 @@ impl Client {
         sites: &SiteDirectory,
         sequences: RangeInclusive<u64>,
     ) -> Result<Vec<DecisionSummary>, ClientError> {
-        let mut reader = LogReader::new(self, *sequences.start(), *sequences.end());
+        let mut reader = LogReader::new(self, *sequences.start(), *sequences.end()).accept_parts();
         let mut summaries = Vec::new();
         while let Some(entries) = reader.read_page().await? {
             summaries.extend(entries.iter().map(|entry| sites.describe_log_entry(entry)));
@@ -162,6 +166,8 @@ enum Page {
     Entries(Vec<LogEntry>),
     /// The log has only the entries after this sequence.
     LogStart(u64),
+    /// The parts that a key with limited sites can read, of the entries before this sequence.
+    Parts(Vec<LogEntry>, u64),
 }
 
 /// Reads a range of the log in verified pages. It omits the sequences before the log's start.
@@ -169,6 +175,7 @@ pub(crate) struct LogReader<'a> {
     client: &'a Client,
     next_sequence: u64,
     last_sequence: u64,
+    accepts_parts: bool,
 }
 
 impl<'a> LogReader<'a> {
@@ -177,6 +184,15 @@ impl<'a> LogReader<'a> {
             client,
             next_sequence: first_sequence.max(1),
             last_sequence,
+            accepts_parts: false,
+        }
+    }
+
+    /// Lets a key with limited sites read their parts of the log, whose hashes do not verify.
+    pub(crate) fn accept_parts(self) -> Self {
+        Self {
+            accepts_parts: true,
+            ..self
         }
     }
 
@@ -187,6 +203,15 @@ impl<'a> LogReader<'a> {
                 Page::Entries(entries) => {
                     self.next_sequence += entries.len() as u64;
                     return Ok(Some(entries));
+                }
+                Page::Parts(..) if !self.accepts_parts => {
+                    return Err(ClientError::Rejected(Rejection::OutsideSites));
+                }
+                Page::Parts(entries, next_sequence) => {
+                    self.next_sequence = next_sequence.max(self.next_sequence + 1);
+                    if !entries.is_empty() {
+                        return Ok(Some(entries));
+                    }
                 }
                 Page::LogStart(sequence) => self.next_sequence = sequence + 1,
             }
@@ -225,6 +250,10 @@ impl<'a> LogReader<'a> {
             pending_ids.retain(|&id| id != replica_id);
             let entries = match page {
                 Page::Entries(entries) => entries,
+                Page::Parts(..) => match self.fetch_readable_parts().await? {
+                    Some(page) => return Ok(page),
+                    None => continue,
+                },
                 Page::LogStart(_) => match self.client.get_start_sequence().await? {
                     sequence if sequence >= self.next_sequence => {
                         return Ok(Page::LogStart(sequence));
@@ -249,6 +278,25 @@ impl<'a> LogReader<'a> {
         Err(ClientError::LogUnavailable(self.next_sequence))
     }
 
+    /// No hash chain covers parts of entries, so a quorum must give the same ones. Returns `None` if the
+    /// key can read everything.
+    async fn fetch_readable_parts(&self) -> Result<Option<Page>, ClientError> {
+        Ok(match self.client.run_query(self.create_query()).await? {
+            QueryResult::ReadableEntries {
+                entries,
+                next_sequence,
+            } => Some(Page::Parts(entries, next_sequence)),
+            _ => None,
+        })
+    }
+
+    fn create_query(&self) -> Query {
+        Query::LogEntries {
+            first_sequence: self.next_sequence,
+            last_sequence: self.last_sequence,
+        }
+    }
+
     /// Returns whether too few of `pending_ids` are sending. Up to f could all trickle on purpose.
     fn needs_further_source(&self, pending_ids: &[ReplicaId]) -> bool {
         let transport = &self.client.transport;
@@ -261,10 +309,7 @@ impl<'a> LogReader<'a> {
 
     /// Returns the unverified entries that one replica sends, or none after the timeout.
     async fn fetch_page(&self, replica_id: ReplicaId) -> Page {
-        let query = Query::LogEntries {
-            first_sequence: self.next_sequence,
-            last_sequence: self.last_sequence,
-        };
+        let query = self.create_query();
         let mut call = self
             .client
             .transport
@@ -278,6 +323,10 @@ impl<'a> LogReader<'a> {
                     QueryResult::LogEntries(entries) if !entries.is_empty() => {
                         return Page::Entries(entries);
                     }
+                    QueryResult::ReadableEntries {
+                        entries,
+                        next_sequence,
+                    } => return Page::Parts(entries, next_sequence),
                     QueryResult::LogStart(sequence) => return Page::LogStart(sequence),
                     _ => {}
                 }

@@ -2,8 +2,8 @@
 
 use qlease_core::{Epoch, Height, SiteId, WallTime};
 use qlease_registry::{
-    Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry,
-    RobotAction, Role, SiteSettingsChange, split_reason,
+    Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry, Operator,
+    OperatorLimits, RobotAction, Role, SiteSettingsChange, split_reason,
 };
 use serde::Serialize;
 
@@ -232,6 +232,33 @@ impl SiteDirectory {
         }
     }
 
+    /// Describes the role and the limits of `operator`.
+    pub fn describe_operator(&self, operator: &Operator) -> String {
+        let limits = self
+            .describe_limits(&operator.limits)
+            .map(|text| format!("; {text}"));
+        self.describe_role(&operator.role) + &limits.unwrap_or_default()
+    }
+
+    /// Describes `limits`, unless they are the default.
+    pub fn describe_limits(&self, limits: &OperatorLimits) -> Option<String> {
+        let describe_sites = |site_ids: &Vec<SiteId>| match &site_ids[..] {
+            [] => "reads no site".into(),
+            _ => format!(
+                "reads only {}",
+                Vec::from_iter(site_ids.iter().map(|id| self.get_site_name(*id))).join(", ")
+            ),
+        };
+        let parts = [
+            limits.end.map(|end| format!("until {}", format_time(end))),
+            limits
+                .robots_per_hour
+                .map(|count| format!("robots per hour: {count}")),
+            limits.read_sites.as_ref().map(describe_sites),
+        ];
+        (!limits.is_default()).then(|| Vec::from_iter(parts.into_iter().flatten()).join("; "))
+    }
+
     /// Describes each of `terms` after a semicolon.
     fn describe_terms(&self, site_id: SiteId, terms: &qlease_core::GrantTerms) -> String {
         let zone_ends = terms.get_zone_ends().iter().map(|(end, zones)| {
@@ -375,9 +402,15 @@ impl SiteDirectory {
                 (
                     "add_operator",
                     operator.name.clone(),
-                    format!("{}; key {fingerprint}", self.describe_role(&operator.role)),
+                    format!("{}; key {fingerprint}", self.describe_operator(operator)),
                 )
             }
+            ConfigurationChange::SetOperatorLimits(fingerprint, limits) => (
+                "set_operator_limits",
+                format!("key {fingerprint}"),
+                self.describe_limits(limits)
+                    .unwrap_or_else(|| "no limits".into()),
+            ),
             ConfigurationChange::RemoveOperator(fingerprint) => (
                 "remove_operator",
                 format!("key {fingerprint}"),

@@ -92,6 +92,7 @@ const createStateAlerts = (overview) => [
   ),
   ...createPendingAlerts(overview),
   ...createDiskAlerts(overview.disks),
+  ...overview.alerts.map((alert) => createAlert("warning", `Ends and limits: ${alert}`)),
   ...overview.feed_warnings.map((warning) => createAlert("warning", `Gateway keys: ${warning}`)),
 ];
 

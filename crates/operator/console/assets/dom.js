@@ -10,7 +10,7 @@ const LISTED_LINK_COUNT_MAX = 10;
 
 const TONE_STATES = {
   success: ["normal", "active", "ready", "applied", "acknowledged"],
-  warning: ["conservative", "recovering", "committed", "unenrolled", "partly_applied"],
+  warning: ["conservative", "recovering", "committed", "unenrolled", "expired", "partly_applied"],
   error: ["revoked", "rejected", "stopped", "disconnected", "unreachable", "not_enforcing"],
   unknown: ["unknown"],
 };

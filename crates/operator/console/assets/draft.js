@@ -20,6 +20,9 @@ export function openWithDraft(draft, route) {
 /** @param {string} action */
 export const takesZones = (action) => ["admit", "remove_zones"].includes(action);
 
+/** @param {string} action */
+export const takesEnd = (action) => ["admit", "set_end"].includes(action);
+
 /**
  * Creates a preview, and returns its ID.
  * @param {Draft} draft
@@ -29,6 +32,8 @@ export async function previewDraft(draft, replacedId) {
   const { action } = draft;
   const zones = takesZones(action) ? splitList(draft.zones, /,/) : undefined;
   if (zones?.length === 0) throw new Error("Enter at least one zone to add or remove.");
+  const until = (takesEnd(action) && draft.until?.trim()) || undefined;
+  if (action === "set_end" && !until) throw new Error('Enter the end, or "never" to remove it.');
   const digests = action === "reinstate" ? splitList(draft.revoked_by, /[\s,]/) : [];
   const invalidDigest = digests.find((digest) => !/^[0-9a-f]{64}$/i.test(digest));
   if (invalidDigest)
@@ -47,10 +52,11 @@ export async function previewDraft(draft, replacedId) {
       labels: draft.labels?.trim() || undefined,
       status: draft.status || undefined,
       search: draft.search || undefined,
+      ends_by: draft.ends_by?.trim() || undefined,
       revoked_by: digests.length > 0 ? digests : undefined,
     },
     cell: draft.cell || undefined,
-    change: { action, zones },
+    change: { action, zones, until },
     replaces: replacedId,
     lift_all_revocations: action === "reinstate" && draft.lift_all_revocations === "true",
     block_unknown_ids: action === "revoke" && draft.block_unknown_ids === "true",

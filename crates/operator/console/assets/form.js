@@ -105,7 +105,11 @@ export function createSelectorFields(sites, values) {
     createField("Labels", createNameInput("labels", values, "key=value;…")),
     createField(
       "Status",
-      createSelect("status", createOptions(["active", "revoked", "retired"]), values.status),
+      createSelect("status", createOptions(["active", "expired", "revoked", "retired"]), values.status),
     ),
   ];
 }
+
+/** @type {(label: string, name: string, values: Record<string, string>) => HTMLElement} */
+export const createEndField = (label, name, values) =>
+  createField(label, createNameInput(name, values, "90d, 2027-03-31 (UTC) or RFC 3339"));

@@ -62,6 +62,46 @@ paths:
           description: Unverified reports. Gateways withhold them unless a quorum confirms the console's key.
           content: { application/json: { schema: { $ref: "#/components/schemas/Positions" } } }
         default: { $ref: "#/components/responses/Error" }
+  /sites/{site}/policy:
+    parameters: [{ name: site, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
+    get:
+      operationId: getPolicy
+      summary: A site's policy
+      responses:
+        "200": { description: The policy, content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: replacePolicy
+      summary: Replace a site's policy. It needs the approval threshold.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Policy" } } } }
+      responses:
+        "200": { description: The change is acknowledged or proposed, content: { application/json: { schema: { $ref: "#/components/schemas/ConfigurationResult" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /sites/{site}/limited-time:
+    get:
+      operationId: getLimitedTime
+      summary: How long the robots had a cause for the conservative speed, since each gateway started
+      parameters: [{ name: site, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
+      responses:
+        "200": { description: Unverified reports, content: { application/json: { schema: { $ref: "#/components/schemas/LimitedTime" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /operators:
+    get:
+      operationId: listOperators
+      summary: The operators and their limits
+      parameters: [{ $ref: "#/components/parameters/Cell" }]
+      responses:
+        "200": { description: By name, content: { application/json: { schema: { type: array, items: { $ref: "#/components/schemas/OperatorEntry" } } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /operators/{name}/limits:
+    post:
+      operationId: replaceLimits
+      summary: Replace an operator's limits in one cell. It needs the approval threshold.
+      parameters: [{ name: name, in: path, required: true, schema: { type: string } }, { $ref: "#/components/parameters/Cell" }]
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/OperatorLimits" } } } }
+      responses:
+        "200": { description: The change is acknowledged or proposed, content: { application/json: { schema: { $ref: "#/components/schemas/ConfigurationResult" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /robots:
     get:
       operationId: listRobots
@@ -234,6 +274,8 @@ paths:
                 labels: { type: string, description: "key=value;key=value" }
                 count: { type: integer, minimum: 1 }
                 lifetime_s: { type: integer, minimum: 1 }
+                until: { $ref: "#/components/schemas/EndTime", description: The end of the grants }
+                proxied: { type: boolean, description: Marks the grants as held by a fleet proxy }
       responses:
         "200": { description: The token is acknowledged, content: { application/json: { schema: { $ref: "#/components/schemas/CreatedToken" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -425,7 +467,66 @@ components:
         data_loss: { type: [string, "null"] }
     Names: { type: array, items: { type: string } }
     Labels: { type: object, additionalProperties: { type: string } }
-    RobotStatus: { enum: [unenrolled, active, revoked, retired, incoming, departed] }
+    EndTime: { type: string, description: "An RFC 3339 time, the last UTC day, a duration such as 90d, or never" }
+    Policy:
+      type: object
+      description: Null is the robots' default.
+      required: [configuration_version, separation_m, conservative_speed_m_s, pose_period_ms, enforce]
+      properties:
+        configuration_version: { type: integer, description: The version at which the values were read }
+        separation_m: { type: [number, "null"] }
+        conservative_speed_m_s: { type: [number, "null"] }
+        pose_period_ms: { type: [integer, "null"] }
+        enforce: { type: boolean, description: Ends observe-only mode. False does not start it again. }
+        reason: { type: string }
+    OperatorLimits:
+      type: object
+      description: Null is no limit.
+      required: [configuration_version, until, robots_per_hour, read_sites]
+      properties:
+        configuration_version: { type: integer, description: The version at which the values were read }
+        until: { type: [string, "null"], description: An EndTime }
+        robots_per_hour: { type: [integer, "null"] }
+        read_sites: { type: [array, "null"], items: { type: string } }
+        reason: { type: string }
+    OperatorEntry:
+      type: object
+      required: [name, role, configuration_version, until, robots_per_hour, used_count, refused_count, read_sites]
+      properties:
+        cell: { $ref: "#/components/schemas/CellName" }
+        name: { type: string }
+        role: { type: string }
+        configuration_version: { type: integer }
+        until: { type: [string, "null"], format: date-time }
+        robots_per_hour: { type: [integer, "null"] }
+        used_count: { type: integer, description: The robots that count against the hourly limit }
+        refused_count: { type: integer, description: "The entries that it has refused, until an hour after the last" }
+        read_sites: { type: [array, "null"], items: { type: string } }
+    ConfigurationResult:
+      type: object
+      required: [proposal_file]
+      properties:
+        proposal_file: { type: [string, "null"], description: "If further administrators must approve, nothing is submitted, and this is the file for `qlease decision approve` in hexadecimal" }
+    LimitedTime:
+      type: object
+      required: [enforcing, observe_only, warnings]
+      properties:
+        enforcing: { $ref: "#/components/schemas/ModeTime" }
+        observe_only: { $ref: "#/components/schemas/ModeTime" }
+        warnings: { $ref: "#/components/schemas/Names" }
+    ModeTime:
+      type: object
+      required: [measured_s, limited_s, causes]
+      properties:
+        measured_s: { type: number }
+        limited_s: { type: number }
+        causes:
+          type: array
+          items:
+            type: object
+            required: [reason, zone, limited_s, percent]
+            properties: { reason: { type: string }, zone: { type: [string, "null"] }, limited_s: { type: number }, percent: { type: number } }
+    RobotStatus: { enum: [unenrolled, active, expired, revoked, retired, incoming, departed] }
     Mode:
       enum: [normal, conservative, not_enforcing, silent, unknown]
       description: Without a recent report, a robot is silent if it is active and all gateways of its site answer, and otherwise unknown.
@@ -517,11 +618,11 @@ components:
     Operator:
       type: object
       required: [name, role, fingerprint, person]
-      properties: { cells: { type: array, items: { type: object, required: [cell, name, role], properties: { cell: { type: string }, name: { type: string }, role: { type: string } } } }, unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that did not answer }, person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, fingerprint: { $ref: "#/components/schemas/Digest" } }
+      properties: { cells: { type: array, items: { type: object, required: [cell, name, role], properties: { cell: { type: string }, name: { type: string }, role: { type: string }, limits: { type: [string, "null"] } } } }, unchecked_cells: { $ref: "#/components/schemas/Names", description: The cells that did not answer }, person: { type: [string, "null"], description: Who is signed in to a shared console }, name: { type: string }, role: { type: string }, limits: { type: [string, "null"] }, fingerprint: { $ref: "#/components/schemas/Digest" } }
     Overview:
       type: object
       description: With several cells, health is that of the weakest, read_error and sites_time_ms are the worst, a permission holds in some cell, and disks has only the low ones.
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, cloned_robots, disks, cells, duplicate_count, duplicates, pending_operator_removals]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, alerts, cloned_robots, disks, cells, duplicate_count, duplicates, pending_operator_removals]
       properties:
         cells: { type: array, items: { $ref: "#/components/schemas/Cell" } }
         duplicate_count: { type: integer }
@@ -547,6 +648,7 @@ components:
         age_ms: { type: integer, description: The time since the poll began }
         sites_time_ms: { type: [integer, "null"], description: Unix time at which a quorum confirmed the sites. If null then they are unknown. }
         cloned_robots: { $ref: "#/components/schemas/Names", description: The robots whose key a gateway has seen in use by several agents at once }
+        alerts: { $ref: "#/components/schemas/Names", description: "Grants, admissions and keys that end within 7 days, and refusals of hourly limits" }
         feed_warnings: { type: array, items: { type: string }, description: Open feeds and missing or refused gateway keys }
         disks:
           type: array
@@ -647,6 +749,9 @@ components:
         zones: { $ref: "#/components/schemas/Names" }
         labels: { $ref: "#/components/schemas/Labels" }
         key_hash: { type: [string, "null"] }
+        until: { type: string, format: date-time, description: The end of the grant }
+        zones_until: { type: object, additionalProperties: { type: string, format: date-time }, description: The end of each admission that has its own }
+        proxied: { type: boolean }
     Pruning:
       type: object
       required: [decision_count, unsigned_decision_count, digest, proposal_file]
@@ -747,6 +852,8 @@ components:
         zones: { $ref: "#/components/schemas/Names" }
         labels: { $ref: "#/components/schemas/Labels" }
         expires_at: { type: string, format: date-time }
+        until: { type: string, format: date-time, description: The end of the grants }
+        proxied: { type: boolean }
         count: { type: integer }
         used_count: { type: integer }
         state: { enum: [usable, revoked, expired, used_up] }
@@ -794,11 +901,14 @@ components:
         status: { oneOf: [{ $ref: "#/components/schemas/RobotStatus" }, { type: "null" }] }
         revoked_by: { type: array, description: The revocations that a reinstatement lifts, items: { $ref: "#/components/schemas/Digest" } }
         search: { type: string }
+        ends_by: { $ref: "#/components/schemas/EndTime", description: The grant or an admission ends by then }
     Change:
       type: object
       required: [action]
       properties:
-        action: { enum: [revoke, admit, remove_zones, reinstate, move, retire, release, rotate_key, update_labels, set_labels] }
+        action: { enum: [revoke, admit, remove_zones, reinstate, move, retire, release, rotate_key, update_labels, set_labels, set_end, set_proxied] }
+        until: { $ref: "#/components/schemas/EndTime", description: "For set_end, and optionally for admit" }
+        proxied: { type: boolean, description: For set_proxied }
         zones: { $ref: "#/components/schemas/Names", description: "For admit, remove_zones and move" }
         site: { type: string, description: For move }
         key_hash: { $ref: "#/components/schemas/Digest", description: For rotate_key }

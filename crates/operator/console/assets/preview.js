@@ -29,6 +29,7 @@ export function describeSelector({ selector, cell }) {
     labels: typeof selector.labels === "object" ? formatLabels(selector.labels) : selector.labels,
     status: selector.status,
     "ID contains": selector.search,
+    "ends by": selector.ends_by,
     "revoked by": selector.revoked_by?.join(" or "),
   }).filter(([, value]) => value);
   return createElement(

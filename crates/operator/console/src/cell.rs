@@ -11,7 +11,9 @@ use tokio::sync::{Mutex, Notify, watch};
 use tokio::task::JoinSet;
 
 use crate::api::PositionCache;
-use crate::monitor::{Monitor, POLL_INTERVAL, Snapshot, poll_disks, poll_feed_warnings};
+use crate::monitor::{
+    Monitor, POLL_INTERVAL, Snapshot, poll_alerts, poll_disks, poll_feed_warnings,
+};
 use crate::registry_cache::{RegistryCache, follow_registry};
 
 pub(crate) const OUTAGE_READ_TIMEOUT: Duration = Duration::from_millis(500);
@@ -24,6 +26,7 @@ pub(crate) struct Cell {
     pub(crate) registry: watch::Receiver<RegistryCache>,
     pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
+    pub(crate) alerts: watch::Receiver<Vec<String>>,
     pub(crate) positions: PositionCache,
     refresh_request: Arc<Notify>,
     /// The last past state that was read, for the further pages of its listing.
@@ -52,6 +55,8 @@ impl Cell {
         tasks.spawn(monitor.poll_cluster(snapshot_sender));
         let (warning_sender, feed_warnings) = watch::channel(Vec::new());
         tasks.spawn(poll_feed_warnings(client.clone(), warning_sender));
+        let (alert_sender, alerts) = watch::channel(Vec::new());
+        tasks.spawn(poll_alerts(client.clone(), alert_sender));
         let (disk_sender, disks) = watch::channel(Vec::new());
         tasks.spawn(poll_disks(client.clone(), disk_sender));
         Arc::new(Self {
@@ -59,6 +64,7 @@ impl Cell {
             registry,
             disks,
             feed_warnings,
+            alerts,
             positions: PositionCache::default(),
             refresh_request,
             past_registry: Mutex::default(),

@@ -19,6 +19,7 @@ use crate::report_tracker::ReportTracker;
 
 /// The time between polls, and the timeout of each.
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_secs(2);
+const ALERT_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const HISTORY_DURATION_MS: u64 = 600_000;
 
 /// The result of the latest poll.
@@ -155,6 +156,16 @@ pub(crate) async fn poll_feed_warnings(client: Client, sender: watch::Sender<Vec
             sender.send_replace(access.list_warnings());
         }
         tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Publishes the near ends and the refusals of hourly limits. Without a quorum, the last ones remain.
+pub(crate) async fn poll_alerts(client: Client, sender: watch::Sender<Vec<String>>) {
+    loop {
+        if let Ok(alerts) = client.list_alert_messages().await {
+            sender.send_replace(alerts);
+        }
+        tokio::time::sleep(ALERT_POLL_INTERVAL).await;
     }
 }
 

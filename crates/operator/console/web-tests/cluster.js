@@ -94,7 +94,7 @@ export async function startCluster(robotCount, options) {
       }
     },
     /** Returns the new operator's configuration file. */
-    addOperator(name, role, site) {
+    addOperator(name, role, site, ...options) {
       runProgram("keygen", "operator", "--out-dir", join(directory, name));
       const publicKeyFile = join(directory, name, "operator.pub");
       runProgram(
@@ -108,6 +108,7 @@ export async function startCluster(robotCount, options) {
         "--public-key",
         publicKeyFile,
         "--yes",
+        ...options,
       );
       const path = join(directory, `${name}.toml`);
       writeFileSync(path, readFileSync(configFile, "utf8").replace("operator.key", `${name}/operator.key`));

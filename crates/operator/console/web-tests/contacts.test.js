@@ -97,7 +97,9 @@ test("the controls of the contacts page fit a phone", async () => {
 });
 
 test("a responder is not offered the contacts of another site", async () => {
-  const server = await cluster.startConsole(cluster.addOperator("eva", "responder", "south"));
+  const server = await cluster.startConsole(
+    cluster.addOperator("eva", "responder", "south", "--read-all-sites"),
+  );
   await page.goto(server.url);
   await waitForText("of south)");
   await page.goto(`${server.origin}/#/contacts/north-0007`);

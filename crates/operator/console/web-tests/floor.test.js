@@ -148,7 +148,9 @@ test("gateways withhold positions while no quorum confirms the key", async () =>
 test("the plan fits a phone, and a responder of another site cannot revoke on it", async () => {
   await page.setViewportSize(PHONE_SIZE);
   await assertControlsFit("floor-plan");
-  const server = await cluster.startConsole(cluster.addOperator("eva", "responder", "south"));
+  const server = await cluster.startConsole(
+    cluster.addOperator("eva", "responder", "south", "--read-all-sites"),
+  );
   await page.goto(server.url);
   await waitForText("of south)");
   await page.goto(`${server.origin}/#/floor/north`);

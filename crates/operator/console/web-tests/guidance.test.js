@@ -91,7 +91,7 @@ test("each page says who can do what the console's role cannot, and does not off
     ["responder", "north", allRoutes],
     ["site-operator", "south", siteRoutes],
   ]) {
-    const server = await cluster.startConsole(cluster.addOperator(role, role, site));
+    const server = await cluster.startConsole(cluster.addOperator(role, role, site, "--read-all-sites"));
     await page.goto(server.url);
     await waitForText(`of ${site})`);
     for (const [index, route] of routes.entries()) {
@@ -117,7 +117,7 @@ test("a robot's page offers only the actions that its state allows, and no comma
     ["unknown-1", "add or approve the robot", []],
     ["blocked-1", "The ID was blocked", []],
     ["north-0011", "reinstate it", ["Reinstate…"]],
-    ["zoneless-1", "Admit it to a zone", ["Revoke…", "Admit to zones…"]],
+    ["zoneless-1", "Admit it to a zone", ["Revoke…", "Admit to zones…", "Change the end…"]],
   ]) {
     await page.goto(`${cluster.origin}/#/robots/${id}`);
     await waitForText(expectedText);

@@ -303,6 +303,11 @@ impl LogVerifier {
             self.find_role(&entry.signed, record.epoch, has_signatures)
                 .cloned()
         };
+        let check_ends = |time: crate::BlockTime| {
+            self.registry
+                .check_signer_ends(&entry.signed, time.clock_reading)
+        };
+        let role = record.time.map_or(Ok(()), check_ends).and(role);
         let role =
             role.map_err(|rejection| AuditError::Unauthorized(record.sequence, rejection))?;
         let replayed = self.execute_block(record.height, is_growth_limited, |block| {

@@ -39,6 +39,14 @@ pub enum Rejection {
     },
     #[error("key {0:.16} does not belong to an operator of this cluster any longer")]
     RemovedOperator(Digest),
+    #[error(
+        "key of operator {0:?} has reached its end time; administrators can extend it with `qlease operator set-limits`"
+    )]
+    OperatorEnded(String),
+    #[error(
+        "this key reads only some sites, and the request needs others; an administrator, or a key that was added with --read-all-sites, can make it"
+    )]
+    OutsideSites,
 }
 
 impl Rejection {
@@ -63,6 +71,8 @@ impl Rejection {
             Self::Invalid(_)
             | Self::UnknownOperator(_)
             | Self::InvalidSignature(_)
+            | Self::OperatorEnded(_)
+            | Self::OutsideSites
             | Self::DuplicateApproval(_) => false,
         }
     }
@@ -219,7 +229,9 @@ impl Registry {
     ) -> Vec<(SiteId, GrantIndex)> {
         let (signed, digest) = (verified.get_signed(), verified.get_digest());
         let is_guarded = (self.removal_guards).has_guard(signed.decision.author, digest);
-        let (Ok(role), false) = (self.authorize_decision(signed), is_guarded) else {
+        let author = self.find_operator(&signed.decision.author);
+        let is_limited = author.is_some_and(|author| author.limits.robots_per_hour.is_some());
+        let (Ok(role), false) = (self.authorize_decision(signed), is_guarded || is_limited) else {
             return Vec::new();
         };
         let changes = signed.decision.command.get_robot_changes().iter();

@@ -65,6 +65,9 @@ pub(crate) struct PendingChanges {
     pub(crate) revocations: BTreeMap<RobotId, Revocations>,
     pub(crate) fact_robot_ids: BTreeSet<RobotId>,
     pub(crate) limit_scopes: BTreeSet<LimitScope>,
+    pub(crate) hourly_keys: BTreeSet<Digest>,
+    /// The limit of the current decision's author.
+    pub(crate) budget: Option<crate::operator_limits::HourlyBudget>,
 }
 
 impl Registry {
@@ -136,6 +139,13 @@ impl<'a> BlockExecutor<'a> {
         let Ok(role) = role.cloned() else {
             return Ok(None);
         };
+        if self.time.is_some_and(|time| {
+            self.registry
+                .check_signer_ends(signed, time.clock_reading)
+                .is_err()
+        }) {
+            return Ok(None);
+        }
         self.applied_digests.insert(digest);
         self.is_archive_end_unknown = signed.decision.command.has_unknown_archive_end(source)?;
         let mut entry = self.execute_decision(signed, digest, &role);
@@ -216,6 +226,12 @@ impl<'a> BlockExecutor<'a> {
             let count = registry.get_limit_usage(scope);
             add_record(StateRecord::LimitUsage(LimitUsage { scope, count }));
         }
+        for key in pending.hourly_keys {
+            add_record(StateRecord::HourlyUsage(
+                key,
+                registry.hourly_usage[&key].clone(),
+            ));
+        }
         for (robot_id, revocations) in pending.revocations {
             add_record(StateRecord::Revocations(robot_id, revocations));
         }
@@ -278,7 +294,7 @@ impl<'a> BlockExecutor<'a> {
                 .is_bulk_retirement(command.get_robot_changes()),
             is_growth_limited: self.is_growth_limited,
         };
-        let outcomes = self.execute_command(command, &context);
+        let outcomes = self.execute_limited_command(command, &context);
         LogEntry {
             previous_log_hash: self.registry.log_head.log_hash,
             signed: signed.clone(),
@@ -342,6 +358,32 @@ impl<'a> BlockExecutor<'a> {
             .changes
             .extend(records.into_iter().map(RecordChange::from));
         Ok(())
+    }
+
+    /// Does [`Self::execute_command`] within the author's hourly limit.
+    fn execute_limited_command(
+        &mut self,
+        command: &Command,
+        context: &EntryContext<'_>,
+    ) -> Vec<Outcome> {
+        self.pending.budget = self
+            .registry
+            .take_hourly_budget(&context.author, context.time);
+        let outcomes = match &mut self.pending.budget {
+            Some(budget) if command.can_slow_whole_site() => {
+                vec![Outcome::Rejected(
+                    budget.record_refusal(EntryError::NeedsUnlimitedKey),
+                )]
+            }
+            _ => self.execute_command(command, context),
+        };
+        if let Some(budget) = self.pending.budget.take() {
+            self.registry
+                .hourly_usage
+                .insert(context.author, budget.usage);
+            self.pending.hourly_keys.insert(context.author);
+        }
+        outcomes
     }
 
     fn execute_command(&mut self, command: &Command, context: &EntryContext<'_>) -> Vec<Outcome> {

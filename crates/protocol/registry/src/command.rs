@@ -268,6 +268,20 @@ impl RobotAction {
         }
     }
 
+    /// Returns the site that the action names.
+    pub fn get_site_id(&self) -> Option<SiteId> {
+        match self {
+            Self::Enrol { site_id, .. }
+            | Self::EnrolRevoked { site_id, .. }
+            | Self::Admit { site_id, .. }
+            | Self::SetAdmission { site_id, .. }
+            | Self::RemoveZones { site_id, .. }
+            | Self::Move { site_id, .. } => Some(*site_id),
+            Self::Receive(arrival) => Some(arrival.site_id),
+            _ => None,
+        }
+    }
+
     /// Returns the zones and terms that the action gives, if it can have terms.
     pub fn get_admission(&self) -> Option<&Admission> {
         match self {
@@ -407,6 +421,8 @@ pub enum ConfigurationChange {
     SetPeerCells(Vec<crate::PeerCell>),
     /// Drops the audit log up to the end of an archive that the approvers have verified.
     PruneLog(crate::ArchiveEnd),
+    /// Replaces the limits of the operator with this key fingerprint.
+    SetOperatorLimits(Digest, crate::OperatorLimits),
 }
 
 impl ConfigurationChange {

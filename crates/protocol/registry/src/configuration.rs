@@ -42,11 +42,11 @@ impl Configuration {
         count.try_into().unwrap_or(u8::MAX)
     }
 
-    /// Returns the number of operators with the administrator role.
+    /// Returns the number of administrators without an end.
     fn count_administrators(&self) -> u32 {
         let operators = self.operators.values();
         operators
-            .filter(|operator| operator.role == Role::Administrator)
+            .filter(|operator| operator.is_permanent_administrator())
             .count() as u32
     }
 
@@ -64,6 +64,9 @@ impl Configuration {
             ConfigurationChange::AddOperator(operator) => self.add_operator(operator)?,
             ConfigurationChange::RemoveOperator(fingerprint) => {
                 self.remove_operator(fingerprint)?
+            }
+            ConfigurationChange::SetOperatorLimits(fingerprint, limits) => {
+                self.set_limits(fingerprint, limits)?
             }
             ConfigurationChange::SetApprovalThreshold(threshold) => {
                 check_lockout(self.count_administrators(), *threshold)?;
@@ -123,7 +126,26 @@ impl Configuration {
         if self.operators.len() == OPERATOR_COUNT_MAX {
             return Err(EntryError::TooManyOperators);
         }
+        operator.limits.check_role(&operator.role)?;
         self.operators.insert(fingerprint, operator.clone());
+        Ok(())
+    }
+
+    fn set_limits(
+        &mut self,
+        fingerprint: &Digest,
+        limits: &crate::OperatorLimits,
+    ) -> Result<(), EntryError> {
+        let administrator_count = self.count_administrators();
+        let operator = self
+            .operators
+            .get_mut(fingerprint)
+            .ok_or(EntryError::UnknownOperator)?;
+        limits.check_role(&operator.role)?;
+        if operator.is_permanent_administrator() && limits.end.is_some() {
+            check_lockout(administrator_count - 1, self.approval_threshold)?;
+        }
+        *operator.limits = limits.clone();
         Ok(())
     }
 
@@ -132,7 +154,7 @@ impl Configuration {
             .operators
             .get(fingerprint)
             .ok_or(EntryError::UnknownOperator)?;
-        if operator.role == Role::Administrator {
+        if operator.is_permanent_administrator() {
             check_lockout(self.count_administrators() - 1, self.approval_threshold)?;
         }
         self.operators.remove(fingerprint);

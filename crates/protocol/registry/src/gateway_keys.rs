@@ -102,6 +102,11 @@ impl GatewayKeys {
         }
     }
 
+    /// Returns the site for which `fingerprint` is registered.
+    pub fn find_site_id(&self, fingerprint: &Digest) -> Option<SiteId> {
+        Some(self.records.get(fingerprint)?.key.site_id)
+    }
+
     /// Returns whether `fingerprint` is registered for some site.
     pub fn contains_key(&self, fingerprint: &Digest) -> bool {
         self.records.contains_key(fingerprint)

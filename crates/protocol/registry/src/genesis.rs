@@ -166,6 +166,7 @@ impl Registry {
             revocations: BTreeMap::new(),
             operator_addition_count: 0,
             limit_usage: BTreeMap::new(),
+            hourly_usage: BTreeMap::new(),
             join_tokens: BTreeMap::new(),
             gateway_directory: Default::default(),
             peer_cells: Vec::new(),

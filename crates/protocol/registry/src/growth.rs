@@ -123,6 +123,12 @@ impl Registry {
         self.check_scope(scope)?;
         self.limit_usage.remove(&scope);
         pending.limit_scopes.insert(scope);
+        if let LimitScope::Operator(key) = scope
+            && let Some(usage) = self.hourly_usage.get_mut(&key)
+        {
+            *usage = Default::default();
+            pending.hourly_keys.insert(key);
+        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@
 //! The crate reads no clock and opens no socket or file. `docs/protocol/decisions.md` describes
 //! the rules; R2, R3, R5, R8 and R11 are stated in `docs/protocol/rules.md`.
 
+mod alerts;
 mod audit;
 mod authorization;
 mod backlog;
@@ -28,6 +29,7 @@ mod labels;
 pub mod limits;
 mod loader;
 mod operator;
+mod operator_limits;
 mod outcome;
 mod peer_cells;
 mod person;
@@ -53,6 +55,7 @@ mod transfer;
 mod typography;
 mod validation;
 
+pub use alerts::{Alerts, END_ALERT_PERIOD, OperatorUsage, SiteEnds};
 pub use audit::{AuditError, LogEntry, LogVerifier, compute_parent_digest};
 pub use authorization::{Rejection, VerifiedDecision};
 pub use backlog::{BACKLOG_SIZE_MAX, ROBOT_CHANGE_SIZE};
@@ -76,6 +79,7 @@ pub use limits::{
 };
 pub use loader::RegistryLoader;
 pub use operator::{Operator, Role};
+pub use operator_limits::OperatorLimits;
 pub use outcome::{DecisionRecord, EntryError, Outcome};
 pub use peer_cells::PeerCell;
 pub use person::{InvalidPersonError, Person, encode_reason, split_reason};

@@ -19,6 +19,8 @@ pub const OPERATOR_COUNT_MAX: usize = 1024;
 pub const RETIRED_OPERATOR_KEY_COUNT_MAX: usize = 50_000;
 /// Most sites in one operator's role.
 pub const ROLE_SITE_COUNT_MAX: usize = 256;
+/// The highest hourly limit of a key: one decision. Its record then takes at most 730 kB.
+pub const HOURLY_ROBOT_COUNT_MAX: usize = DECISION_ENTRY_COUNT_MAX;
 /// Most sites: several times the 300 of the largest known fleet.
 pub const SITE_COUNT_MAX: usize = 2048;
 /// Most gateway keys: four gateways in each site, all rotating at once. They fit one response.

@@ -37,6 +37,7 @@ pub struct RegistryLoader {
     gateway_keys: GatewayKeys,
     requires_gateway_keys: Option<bool>,
     limit_usage: BTreeMap<LimitScope, u64>,
+    hourly_usage: BTreeMap<Digest, crate::operator_limits::HourlyUsage>,
     join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,
     gateway_directory: GatewayDirectory,
     peer_cells: Vec<crate::PeerCell>,
@@ -129,6 +130,7 @@ impl RegistryLoader {
             }
             StateRecord::Itinerary(_, None) | StateRecord::MoveDocument(_, None) => {}
             StateRecord::GatewayDirectory(directory) => self.gateway_directory = directory,
+            StateRecord::HourlyUsage(key, usage) => _ = self.hourly_usage.insert(key, usage),
             StateRecord::LimitUsage(usage) => {
                 self.limit_usage.insert(usage.scope, usage.count);
             }
@@ -198,6 +200,7 @@ impl RegistryLoader {
             removal_guards: self.removal_guards,
             operator_addition_count: self.operator_addition_count,
             limit_usage: self.limit_usage,
+            hourly_usage: self.hourly_usage,
             join_tokens: self.join_tokens,
             gateway_directory: self.gateway_directory,
             peer_cells: self.peer_cells,

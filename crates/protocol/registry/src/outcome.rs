@@ -156,7 +156,7 @@ pub enum EntryError {
     TooManyOperators,
     #[error(
         "administrator count would be {administrator_count}, below the approval threshold of \
-         {approval_threshold}"
+         {approval_threshold}; those with an end do not count"
     )]
     AdministratorLockout {
         administrator_count: u32,
@@ -268,4 +268,20 @@ pub enum EntryError {
     AlreadyPruned { sequence: u64 },
     #[error("the archive's last decision is not in this cluster's log")]
     UnknownArchiveEnd,
+    #[error(
+        "the key has reached its limit of {robots_per_hour} robots an hour; an administrator or a key of \
+         the site without a limit can make the change, or an administrator can run `qlease limit reset \
+         --operator`"
+    )]
+    HourlyLimit { robots_per_hour: u32 },
+    #[error(
+        "a key with an hourly limit cannot bring an end forward or change gateways; an administrator or \
+         an operator of the site without a limit can"
+    )]
+    NeedsUnlimitedKey,
+    #[error(
+        "an administrator's only limit is an end, a viewer has no hourly limit, and a key reads the \
+         sites that it changes"
+    )]
+    InvalidLimits,
 }

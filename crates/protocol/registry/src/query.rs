@@ -4,6 +4,7 @@
 //! equal bytes and a client can compare them. Every query has bounded work and size.
 
 mod answer;
+pub(crate) mod scope;
 mod site_robots;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -101,6 +102,8 @@ pub enum Query {
     MoveDocument(Digest),
     /// A page of the robots after this ID, as they were at the last pruning. Needs rules version 5.
     BaseRobots(Option<RobotId>),
+    /// The alerts at this time. Needs rules version 5.
+    Alerts(WallTime),
 }
 
 /// A result with the state at which a replica computed it.
@@ -171,6 +174,12 @@ pub enum QueryResult {
     /// Replaces `Decision` for a pruned decision. It has the sequence.
     PrunedDecision(u64),
     BaseRobots(crate::BaseRobotPage),
+    Alerts(crate::Alerts),
+    /// Replaces `LogEntries` for a key that reads only some sites: their parts of the entries before `next_sequence`.
+    ReadableEntries {
+        entries: Vec<LogEntry>,
+        next_sequence: u64,
+    },
 }
 
 /// The end of the audit log.

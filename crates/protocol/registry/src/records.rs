@@ -210,6 +210,8 @@ pub(crate) enum StateRecord {
     PrunedLog(Option<crate::ArchiveEnd>, u64),
     /// A robot at the last pruning before its latest change. Needs rules version 5.
     RobotBase(RobotId, Box<crate::RobotDetails>),
+    /// What counts against the hourly limit of the key with this fingerprint. Needs rules version 5.
+    HourlyUsage(Digest, crate::operator_limits::HourlyUsage),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -233,6 +235,7 @@ impl StateRecord {
             Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),
+            Self::HourlyUsage(fingerprint, _) => join(b"lh/", &fingerprint.0),
             Self::RetiredReplicaKey(fingerprint) => join(b"x/", &fingerprint.0),
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
             Self::PrunedLog(..) => b"pruned".to_vec(),

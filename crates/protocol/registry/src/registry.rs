@@ -40,6 +40,7 @@ pub struct Registry {
     pub(crate) robot_facts: BTreeMap<RobotId, crate::RobotFacts>,
     pub(crate) removal_guards: crate::removal_guard::RemovalGuards,
     pub(crate) limit_usage: BTreeMap<LimitScope, u64>,
+    pub(crate) hourly_usage: BTreeMap<Digest, crate::operator_limits::HourlyUsage>,
     pub(crate) gateway_keys: Arc<GatewayKeys>,
     /// The indexes of a site are consecutive from 0.
     pub(crate) join_tokens: BTreeMap<(SiteId, u16), JoinTokenRecord>,

@@ -89,6 +89,17 @@ impl Enrolment {
         self.to_admission().add_zones(admission) == self.to_admission()
     }
 
+    pub(crate) fn create_grant(&self, robot_id: &RobotId) -> Grant {
+        Grant {
+            robot: robot_id.clone(),
+            index: self.grant_index,
+            key_hash: self.key_hash,
+            zones: self.zones.clone(),
+            terms: self.terms.clone(),
+            version: self.grant_version,
+        }
+    }
+
     fn set_admission(&mut self, Admission { zones, terms }: Admission) {
         self.terms = terms.retain_zone_ends(|zone_id| zones.contains(zone_id));
         self.zones = zones;
@@ -149,14 +160,8 @@ impl RobotRecord {
 
     /// Creates the robot's grant, if it has one.
     pub fn create_grant(&self, robot_id: &RobotId) -> Option<Grant> {
-        self.get_active_enrolment().map(|enrolment| Grant {
-            robot: robot_id.clone(),
-            index: enrolment.grant_index,
-            key_hash: enrolment.key_hash,
-            zones: enrolment.zones.clone(),
-            terms: enrolment.terms.clone(),
-            version: enrolment.grant_version,
-        })
+        self.get_active_enrolment()
+            .map(|enrolment| enrolment.create_grant(robot_id))
     }
 
     /// Applies an `action` that is known to be valid. `grant_index` is the robot's leaf afterwards.

@@ -63,6 +63,8 @@ impl Registry {
         }
         facts.check_transfer(&record, &change.action)?;
         self.check_itinerary(change)?;
+        let is_counted = (pending.budget.as_mut())
+            .map_or(Ok(false), |budget| budget.check_change(change, &record))?;
         let grant_index = self.prepare_action(&record, &facts, &change.action, context.role)?;
         let base = self.create_robot_base(&change.robot_id, &record);
         facts.add_change(&record, &change.action, self.log_head.sequence + 1);
@@ -70,6 +72,9 @@ impl Registry {
         record.apply_action(&change.action, grant_index, has_revocations);
         if self.rules_version >= RulesVersion::V2 {
             self.update_revocations(change, record.status, context.digest, pending)?;
+        }
+        if let Some(budget) = &mut pending.budget {
+            budget.record_change(change, is_counted);
         }
         if let Some(scope) = charged_limit {
             *self.limit_usage.entry(scope).or_default() += 1;

@@ -164,6 +164,8 @@ impl RobotAction {
 impl ConfigurationChange {
     fn get_rules_version(&self) -> RulesVersion {
         match self {
+            Self::AddOperator(operator) if !operator.limits.is_default() => RulesVersion::V5,
+            Self::SetOperatorLimits(..) => RulesVersion::V5,
             Self::AddOperator(operator) => match operator.role {
                 Role::Administrator | Role::SiteOperator(_) | Role::Viewer => RulesVersion::V1,
                 Role::Responder(_) => RulesVersion::V2,

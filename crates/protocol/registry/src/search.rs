@@ -133,6 +133,7 @@ impl LogSearch {
         start_sequence: u64,
         head_sequence: u64,
         source: &dyn RecordSource,
+        scope: Option<&crate::query::scope::ReadScope>,
     ) -> Result<Option<LogMatches>, StorageError> {
         if self.last_sequence > head_sequence {
             return Ok(None);
@@ -154,7 +155,17 @@ impl LogSearch {
             let Some(row) = rows.pop() else {
                 return Ok(None);
             };
-            if is_match(&row) {
+            let mut is_found = is_match(&row);
+            if is_found && let Some(scope) = scope {
+                let Some(entry) = crate::find_log_entry(source, matches.next_sequence)? else {
+                    return Ok(None);
+                };
+                scanned_size += compute_encoded_size(&entry);
+                is_found = scope
+                    .create_search_row(entry)
+                    .is_some_and(|row| is_match(&row));
+            }
+            if is_found {
                 matches.sequences.push(matches.next_sequence);
             }
             scanned_size += row.compute_size();

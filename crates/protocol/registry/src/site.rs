@@ -29,6 +29,7 @@ pub struct Site {
     /// Unallocated indexes below `grants.len()`.
     free_indexes: BTreeSet<GrantIndex>,
     grant_count: u32,
+    pub(crate) end_counts: crate::alerts::EndCounts,
     /// For each index that the current block set, its grant in `header`.
     previous_grants: BTreeMap<GrantIndex, Option<Grant>>,
 }
@@ -109,6 +110,7 @@ impl Site {
             grants: Vec::new(),
             free_indexes: BTreeSet::new(),
             grant_count: 0,
+            end_counts: Default::default(),
             previous_grants: BTreeMap::new(),
         }
     }
@@ -130,6 +132,7 @@ impl Site {
             self.free_indexes
                 .extend((next_index..index.0).map(GrantIndex));
             self.grant_count += u32::from(grant.is_some());
+            self.end_counts.count_grant(grant.as_ref(), 1);
             self.grants.resize(index.0 as usize, None);
             self.grants.push(grant);
         }
@@ -202,7 +205,9 @@ impl Site {
 
     pub(crate) fn set_grant(&mut self, index: GrantIndex, grant: Option<Grant>) {
         self.grant_count += u32::from(grant.is_some());
+        self.end_counts.count_grant(grant.as_ref(), 1);
         let previous_grant = mem::replace(&mut self.grants[index.0 as usize], grant);
+        self.end_counts.count_grant(previous_grant.as_ref(), -1);
         self.grant_count -= u32::from(previous_grant.is_some());
         self.previous_grants.entry(index).or_insert(previous_grant);
     }
@@ -244,7 +249,7 @@ impl Site {
 }
 
 /// Returns whether a proof of `previous` would claim something that `current` does not (R10).
-fn is_removal(previous: &Grant, current: Option<&Grant>) -> bool {
+pub(crate) fn is_removal(previous: &Grant, current: Option<&Grant>) -> bool {
     // A key belongs to one ID forever, so equal keys imply the same robot.
     current.is_none_or(|current| {
         current.key_hash != previous.key_hash

@@ -139,6 +139,7 @@ impl ConfigurationChange {
                 check_identity_suite(keys.identity_key.get_suite())
             }
             Self::SetPeerCells(cells) => crate::peer_cells::validate_peer_cells(cells),
+            Self::SetOperatorLimits(_, limits) => limits.validate(),
             Self::ChangeSiteSettings(_, change) => change.validate(),
             Self::RemoveOperator(_)
             | Self::RotateAttestationKeys
@@ -151,6 +152,7 @@ impl ConfigurationChange {
 
 fn validate_operator(operator: &Operator) -> Result<(), ValidationError> {
     validate_name(&operator.name)?;
+    operator.limits.validate()?;
     if let Role::SiteOperator(site_ids) | Role::Responder(site_ids) = &operator.role {
         check_range(
             "site count of the role",

@@ -190,6 +190,7 @@ fn read_administrator(argument: &str) -> anyhow::Result<Operator> {
         name: name.to_owned(),
         public_key: read_public_key(Path::new(path))?,
         role: Role::Administrator,
+        limits: Default::default(),
     })
 }
 

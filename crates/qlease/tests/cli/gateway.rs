@@ -75,6 +75,7 @@ async fn check_report_access(cluster: &LocalCluster, administrator: &Client) -> 
         name: "viewer".into(),
         public_key: options.signing_key.get_public_key().clone(),
         role: Role::Viewer,
+        limits: Default::default(),
     });
     let fingerprint = options.signing_key.get_public_key().compute_fingerprint();
     let client = Client::connect(options).unwrap();

@@ -488,6 +488,7 @@ async fn viewer_with_many_connections_does_not_queue_ahead_of_another_operator()
             name: format!("viewer-{expected_version}"),
             public_key: key.get_public_key().clone(),
             role: Role::Viewer,
+            limits: Default::default(),
         });
         client
             .submit_command(

@@ -131,6 +131,7 @@ impl ClusterLayout {
             name: "admin".to_owned(),
             public_key: generate_operator_key(self.get_operator_directory(spec))?,
             role: Role::Administrator,
+            limits: Default::default(),
         };
         let genesis = Genesis {
             trust_bundle: TrustBundle {

@@ -47,6 +47,7 @@ impl FaultRun<'_> {
             name: format!("site-operator-{}-{site_index}", self.fault_index),
             public_key: signing_key.get_public_key().clone(),
             role: Role::SiteOperator(vec![SiteId::from_name(&site.name)]),
+            limits: Default::default(),
         }))
         .await?;
         Ok(Client::connect(ClientOptions {

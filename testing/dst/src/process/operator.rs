@@ -257,6 +257,7 @@ impl OperatorProcess {
                 name: "site-operator".to_owned(),
                 public_key: self.create_site_operator_key().get_public_key().clone(),
                 role: Role::SiteOperator(vec![to_site_id(1)]),
+                limits: Default::default(),
             }),
             Operation::ReplaceReplica(index) => ConfigurationChange::ReplaceReplica {
                 replica_id: ReplicaId(*index),

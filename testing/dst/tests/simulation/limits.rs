@@ -61,6 +61,7 @@ fn key_rotations_exhaust_only_their_own_site_across_restarts_until_a_reset() -> 
             name: site.name,
             public_key: key.get_public_key().clone(),
             role: Role::SiteOperator(vec![site_id]),
+            limits: Default::default(),
         });
         simulation.decide_command(
             administrator_key,

@@ -203,6 +203,20 @@ impl SignedChange {
         entries
     }
 
+    /// Finds the error with which the key's hourly limit has refused an entry.
+    pub(super) fn find_limit_refusal(&self) -> Option<EntryError> {
+        let mut outcomes = self.states.iter().flat_map(|state| match &state.result {
+            AttemptResult::Acknowledged { outcomes, .. } => &outcomes[..],
+            _ => &[],
+        });
+        outcomes.find_map(|outcome| match *outcome {
+            Outcome::Rejected(
+                error @ (EntryError::HourlyLimit { .. } | EntryError::NeedsUnlimitedKey),
+            ) => Some(error),
+            _ => None,
+        })
+    }
+
     pub(super) fn list_entries(&self) -> impl Iterator<Item = (&RobotChange, EntryResult)> {
         self.decisions
             .iter()

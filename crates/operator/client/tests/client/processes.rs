@@ -398,6 +398,7 @@ async fn start_cluster(recovery_count: u64) -> MockCluster {
             name: "eva".into(),
             public_key: create_operator_key(1).get_public_key().clone(),
             role: Role::Administrator,
+            limits: Default::default(),
         }),
     };
     cluster.client.submit_command(command, "").await.unwrap();

@@ -322,6 +322,7 @@ async fn a_restore_refuses_an_old_cluster_id_replica_key_or_removed_operator() {
         name: format!("key-{seed}"),
         public_key: create_key(seed).get_public_key().clone(),
         role: Role::Administrator,
+        limits: Default::default(),
     };
     let fingerprint = create_key(2).get_public_key().compute_fingerprint();
     for change in [

@@ -12,9 +12,11 @@ import {
   openWithDraft,
   previewDraft,
   saveDraft,
+  takesEnd,
   takesZones,
 } from "../draft.js";
 import {
+  createEndField,
   createField,
   createForm,
   createNameInput,
@@ -31,6 +33,7 @@ export const ACTION_NAMES = {
   admit: "Admit",
   remove_zones: "Remove zones of",
   reinstate: "Reinstate",
+  set_end: "Change the end of",
 };
 
 /** @type {PageFactory} */
@@ -46,7 +49,7 @@ export const createChangePage = (route) => ({
       removal: "revoke robots",
     });
     // A link that asks for a reinstatement must not turn into a revocation.
-    const isActionRefused = !canAddTrust && ["admit", "reinstate"].includes(parameters.action);
+    const isActionRefused = !canAddTrust && ["admit", "reinstate", "set_end"].includes(parameters.action);
     if (permissionNote && (isActionRefused || !overview.can_remove_trust)) return permissionNote;
     const actions = canAddTrust ? Object.keys(ACTION_NAMES) : ["revoke", "remove_zones"];
     const actionSelect = createSelect(
@@ -58,6 +61,7 @@ export const createChangePage = (route) => ({
       "Zones to add or remove, separated by commas",
       createNameInput("zones", parameters),
     );
+    const endField = createEndField("Until, or never", "until", parameters);
     const revokedByField = createField(
       "Lift only the revocation with this decision digest",
       createNameInput("revoked_by", parameters),
@@ -86,6 +90,7 @@ export const createChangePage = (route) => ({
     );
     const updateFields = () => {
       zonesField.hidden = !takesZones(actionSelect.value);
+      endField.hidden = !takesEnd(actionSelect.value);
       revokedByField.hidden = liftAllField.hidden = actionSelect.value !== "reinstate";
       unknownIdsField.hidden = actionSelect.value !== "revoke";
     };
@@ -94,6 +99,7 @@ export const createChangePage = (route) => ({
     const fields = [
       createField("Action", actionSelect),
       zonesField,
+      endField,
       revokedByField,
       liftAllField,
       unknownIdsField,
@@ -107,6 +113,7 @@ export const createChangePage = (route) => ({
         }),
       ),
       ...createSelectorFields(sites, parameters),
+      createEndField("Ends by", "ends_by", parameters),
       ...createCellFields(overview, parameters),
     ];
     const choice = createElement("div", {});

@@ -27,7 +27,14 @@ import {
   createTime,
   formatCount,
 } from "../dom.js";
-import { createField, createForm, createNameInput, createSelect, showConfirmation } from "../form.js";
+import {
+  createEndField,
+  createField,
+  createForm,
+  createNameInput,
+  createSelect,
+  showConfirmation,
+} from "../form.js";
 import { createPermissionNote } from "../permissions.js";
 import { requestRefresh } from "../refresh.js";
 import { createSelectionTable, SelectionState } from "../selection.js";
@@ -224,6 +231,7 @@ function createTokenForm(sites) {
       createElement("input", { name: "count", type: "number", min: 1, required: true }),
     ),
     createField("Days valid", createElement("input", { name: "days", type: "number", min: 1, value: 7 })),
+    createEndField("Grants end", "until", {}),
   ];
   const form = createForm(fields, createElement("button", {}, "Create token"), async (values) => {
     /** @type {Schemas["CreatedToken"]} */
@@ -235,6 +243,7 @@ function createTokenForm(sites) {
         labels: values.labels,
         count: Number(values.count),
         lifetime_s: Number(values.days) * SECONDS_PER_DAY,
+        until: values.until.trim() || undefined,
       },
     );
     sessionStorage.setItem(`join-token/${id}`, text);
@@ -259,6 +268,9 @@ const createTokenTable = (tokens) =>
           .join("; ") || null,
       Used: (token) => `${token.used_count.toLocaleString()} of ${token.count.toLocaleString()}`,
       Expires: (token) => createTime(token.expires_at),
+      ...(tokens.some(({ until }) => until) && {
+        "Grants end": ({ until }) => (until ? createTime(until) : null),
+      }),
     },
     "There is no join token.",
   );

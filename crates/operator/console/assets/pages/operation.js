@@ -175,7 +175,8 @@ class OperationPage {
     const alerts = revocations
       ? describeRevocations("Already revoked:", revocations)
       : [createAlert("warning", "The earlier revocations of these robots could not be read.")];
-    const heading = change?.zones ? `${summary}: ${change.zones.join(", ")}` : summary;
+    const details = [...(change?.zones ?? []), ...(change?.until ? [`until ${change.until}`] : [])];
+    const heading = details.length > 0 ? `${summary}: ${details.join(", ")}` : summary;
     return [
       createElement(
         "div",

@@ -37,7 +37,8 @@ import { MODE_NAMES } from "../plot.js";
 const LISTED_ZONE_COUNT_MAX = 4;
 /** @type {Record<string, Record<string, string>>} The actions for an enrolled robot, by its status. */
 const ACTIONS = {
-  active: { revoke: "Revoke…", admit: "Admit to zones…" },
+  active: { revoke: "Revoke…", admit: "Admit to zones…", set_end: "Change the end…" },
+  expired: { set_end: "Extend…", revoke: "Revoke…" },
   revoked: { reinstate: "Reinstate…" },
 };
 
@@ -55,6 +56,7 @@ export const createRobotColumns = (robots) => ({
       ? `${zones.slice(0, LISTED_ZONE_COUNT_MAX).join(", ")} and ${zones.length - LISTED_ZONE_COUNT_MAX} more`
       : zones.join(", ") || null,
   Labels: (robot) => formatLabels(robot.labels) || null,
+  ...(robots.some(({ until }) => until) && { Until: ({ until }) => (until ? createTime(until) : null) }),
 });
 
 /** @type {PageFactory} */
@@ -220,6 +222,11 @@ async function loadExplanation(id, cellName, advisor) {
     createSection(
       "Zones",
       robot.zones.join(", ") || "None",
+      ...Object.entries(robot.zones_until ?? {}).map(([zone, end]) =>
+        createElement("p", {}, `${zone} until `, createTime(end)),
+      ),
+      robot.until ? createElement("p", {}, "The whole grant until ", createTime(robot.until)) : "",
+      robot.proxied ? createNote("A fleet proxy holds this grant.") : "",
       createNote(`Labels: ${formatLabels(robot.labels) || "none"}`),
     ),
     createSection(

@@ -11,6 +11,7 @@ use qlease_config::CellName;
 use qlease_core::{ClusterId, RobotId};
 use qlease_registry::{Role, SiteSummary};
 use serde::Serialize;
+use tokio::sync::watch;
 
 use super::signer::Signer;
 use super::{Scope, SharedState};
@@ -40,6 +41,7 @@ pub(super) struct Overview {
     pending_operator_removals: Vec<String>,
     unread_operations: Vec<UnreadOperation>,
     feed_warnings: Vec<String>,
+    alerts: Vec<String>,
     cloned_robots: Vec<RobotId>,
     duplicate_count: usize,
     duplicates: Vec<DuplicateOverview>,
@@ -152,9 +154,11 @@ pub(super) async fn get_overview(
         .map(|(id, _)| id.clone());
     let duplicates = state.duplicates.borrow().clone();
     let listed_duplicates = duplicates.iter().take(LISTED_DUPLICATE_COUNT_MAX);
-    let list_warnings = |cell: &Arc<Cell>| {
-        let warnings = cell.feed_warnings.borrow();
-        Vec::from_iter((warnings.iter()).map(|warning| add_cell_prefix(cell.get_name(), warning)))
+    let list_warnings = |get_messages: fn(&Cell) -> &watch::Receiver<Vec<String>>| {
+        Vec::from_iter(scope.cells.iter().flat_map(|cell| {
+            let messages = get_messages(cell).borrow().clone().into_iter();
+            messages.map(|message| add_cell_prefix(cell.get_name(), message))
+        }))
     };
     Json(Overview {
         time_ms,
@@ -178,7 +182,8 @@ pub(super) async fn get_overview(
         pending_errors: state.pending_errors.borrow().clone(),
         pending_operator_removals: state.pending_operator_removals.borrow().clone(),
         unread_operations: unread_operations.collect(),
-        feed_warnings: scope.cells.iter().flat_map(list_warnings).collect(),
+        feed_warnings: list_warnings(|cell| &cell.feed_warnings),
+        alerts: list_warnings(|cell| &cell.alerts),
         cloned_robots: cloned_robots.collect(),
         duplicate_count: duplicates.len(),
         duplicates: Vec::from_iter(listed_duplicates.map(|duplicate| DuplicateOverview {

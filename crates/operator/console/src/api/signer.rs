@@ -39,6 +39,7 @@ pub(super) struct OperatorIdentity {
 struct OperatorEntry {
     name: String,
     role: String,
+    limits: Option<String>,
 }
 
 /// Adds the [`Signer`] to a request, and refuses a write from a page that shows another signer.
@@ -71,6 +72,7 @@ pub(super) async fn get_operator(
         Ok(
             (configuration.operators.remove(&fingerprint)).map(|operator| OperatorEntry {
                 role: sites.describe_role(&operator.role),
+                limits: sites.describe_limits(&operator.limits),
                 name: operator.name,
             }),
         )

@@ -5,6 +5,7 @@ use std::ops::Bound;
 
 use qlease_core::{Digest, RobotId, SiteId};
 
+use super::scope::ReadScope;
 use crate::base_state::read_base_page;
 use crate::limits::{
     HISTORY_EVENT_COUNT_MAX, HISTORY_READ_SIZE_MAX, PAGE_KEY_COUNT_MAX, PAGE_ROBOT_COUNT_MAX,
@@ -12,9 +13,9 @@ use crate::limits::{
 };
 use crate::records::compute_encoded_size;
 use crate::{
-    Outcome, Query, QueryAnswer, QueryResult, RecordSource, Registry, Rejection, Response,
-    RobotEvent, RobotFilter, RobotPage, RulesVersion, StorageError, StoredDecision, find_log_entry,
-    find_stored_decision,
+    OperatorLimits, Outcome, Query, QueryAnswer, QueryResult, RecordSource, Registry, Rejection,
+    Response, RobotEvent, RobotFilter, RobotPage, RulesVersion, StorageError, StoredDecision,
+    find_log_entry, find_stored_decision,
 };
 
 impl Registry {
@@ -25,14 +26,51 @@ impl Registry {
         query: &Query,
         source: &dyn RecordSource,
     ) -> Result<Response, StorageError> {
-        if let Err(rejection) = self.require_operator(caller) {
-            return Ok(Response::Rejected(rejection));
+        let limits = match self.require_operator(caller) {
+            Ok(operator) => &operator.limits,
+            Err(rejection) => return Ok(Response::Rejected(rejection)),
+        };
+        let scope = (limits.read_sites.as_ref()).map(|_| ReadScope {
+            registry: self,
+            caller,
+            limits,
+        });
+        let scope = scope.as_ref();
+        if scope.is_some_and(|scope| !scope.permits_query(query)) {
+            return Ok(Response::Rejected(Rejection::OutsideSites));
         }
+        let mut result = match self.compute_result(query, limits, scope, source)? {
+            Ok(Some(result)) => result,
+            Ok(None) => {
+                return Ok(Response::Unavailable(
+                    "replica lacks this part of the audit log".into(),
+                ));
+            }
+            Err(rejection) => return Ok(Response::Rejected(rejection)),
+        };
+        if let Some(scope) = scope {
+            scope.restrict_result(query, &mut result);
+        }
+        Ok(Response::Answer(QueryAnswer {
+            epoch: self.get_trust_bundle().epoch,
+            height: self.height,
+            result,
+        }))
+    }
+
+    /// The result is `None` if a log entry is missing.
+    fn compute_result(
+        &self,
+        query: &Query,
+        limits: &OperatorLimits,
+        scope: Option<&ReadScope>,
+        source: &dyn RecordSource,
+    ) -> Result<Result<Option<QueryResult>, Rejection>, StorageError> {
         let result = match query {
             Query::Genesis => Some(QueryResult::Genesis(self.genesis.clone())),
             Query::Configuration => Some(QueryResult::Configuration(self.configuration.clone())),
-            Query::Sites { after } => Some(self.list_sites(*after, false)),
-            Query::RetiredSites(after) => Some(self.list_sites(*after, true)),
+            Query::Sites { after } => Some(self.list_sites(*after, false, limits)),
+            Query::RetiredSites(after) => Some(self.list_sites(*after, true, limits)),
             Query::Robots(robot_ids)
             | Query::Revocations(robot_ids)
             | Query::RobotDetails(robot_ids)
@@ -42,7 +80,7 @@ impl Registry {
                     "robot ID count is {}, the limit is {PAGE_ROBOT_COUNT_MAX}",
                     robot_ids.len()
                 );
-                return Ok(Response::Rejected(Rejection::Invalid(cause)));
+                return Ok(Err(Rejection::Invalid(cause)));
             }
             Query::Robots(robot_ids) => Some(self.list_records(robot_ids)),
             Query::RobotPage {
@@ -53,6 +91,7 @@ impl Registry {
                 filter,
                 cursor.as_ref(),
                 *limit,
+                scope,
             ))),
             Query::RobotHistory(robot_id) => self.read_robot_history(robot_id, source)?,
             Query::Revocations(robot_ids) => Some(self.list_revocations(robot_ids)),
@@ -81,6 +120,7 @@ impl Registry {
             Query::PeerCells => Some(QueryResult::PeerCells(self.peer_cells.clone())),
             Query::ItineraryHashes(robot_ids) => Some(self.list_itinerary_hashes(robot_ids)),
             Query::MoveDocument(hash) => Some(self.read_move_document(hash)),
+            Query::Alerts(time) => Some(QueryResult::Alerts(self.list_alerts(*time, limits))),
             Query::LimitUsage => Some(QueryResult::LimitUsage(self.list_limit_usage())),
             Query::Decision(_)
                 if self.rules_version > RulesVersion::V1
@@ -102,9 +142,14 @@ impl Registry {
             }
             Query::LogMatches(search) => match search.filter.validate() {
                 Ok(()) => search
-                    .find_matches(self.get_start_sequence(), self.log_head.sequence, source)?
+                    .find_matches(
+                        self.get_start_sequence(),
+                        self.log_head.sequence,
+                        source,
+                        scope,
+                    )?
                     .map(QueryResult::LogMatches),
-                Err(error) => return Ok(Response::Rejected(Rejection::Invalid(error.to_string()))),
+                Err(error) => return Ok(Err(Rejection::Invalid(error.to_string()))),
             },
             Query::BaseRobots(cursor) => Some(QueryResult::BaseRobots(
                 self.list_base_robots(cursor.as_ref(), source)?,
@@ -115,16 +160,9 @@ impl Registry {
             Query::LogEntries {
                 first_sequence,
                 last_sequence,
-            } => self.read_log_entries(*first_sequence, *last_sequence, source)?,
+            } => self.read_log_entries(*first_sequence, *last_sequence, scope, source)?,
         };
-        Ok(match result {
-            Some(result) => Response::Answer(QueryAnswer {
-                epoch: self.get_trust_bundle().epoch,
-                height: self.height,
-                result,
-            }),
-            None => Response::Unavailable("replica lacks this part of the audit log".into()),
-        })
+        Ok(Ok(result))
     }
 
     fn list_records(&self, robot_ids: &[RobotId]) -> QueryResult {
@@ -176,11 +214,18 @@ impl Registry {
         page.into_sorted_vec()
     }
 
-    fn list_sites(&self, after: Option<SiteId>, is_retired: bool) -> QueryResult {
-        let mut remaining = self
-            .sites
-            .range(create_range_after(after.as_ref()))
-            .filter(|(_, site)| site.is_retired() == is_retired);
+    fn list_sites(
+        &self,
+        after: Option<SiteId>,
+        is_retired: bool,
+        limits: &OperatorLimits,
+    ) -> QueryResult {
+        let mut remaining =
+            self.sites
+                .range(create_range_after(after.as_ref()))
+                .filter(|(_, site)| {
+                    site.is_retired() == is_retired && limits.can_read_site(site.get_id())
+                });
         let mut sites = Vec::new();
         let mut page_bytes = 0;
         while page_bytes < PAGE_SIZE_BYTES
@@ -196,10 +241,18 @@ impl Registry {
         }
     }
 
-    fn list_robots(&self, filter: &RobotFilter, cursor: Option<&RobotId>, limit: u32) -> RobotPage {
+    fn list_robots(
+        &self,
+        filter: &RobotFilter,
+        cursor: Option<&RobotId>,
+        limit: u32,
+        scope: Option<&ReadScope>,
+    ) -> RobotPage {
         let limit = (limit as usize).clamp(1, PAGE_ROBOT_COUNT_MAX);
         let is_match = filter.create_predicate();
-        let mut remaining = self.robots.range::<RobotId, _>(create_range_after(cursor));
+        // The cursor of a page is a robot's ID, so it must be a readable one.
+        let mut remaining = (self.robots.range::<RobotId, _>(create_range_after(cursor)))
+            .filter(|(id, record)| scope.is_none_or(|scope| scope.can_read_robot(id, record)));
         let mut robots = Vec::new();
         let mut last_id = None;
         for (robot_id, record) in remaining.by_ref().take(SCANNED_ROBOT_COUNT_MAX) {
@@ -273,12 +326,16 @@ impl Registry {
         &self,
         first_sequence: u64,
         last_sequence: u64,
+        scope: Option<&ReadScope>,
         source: &dyn RecordSource,
     ) -> Result<Option<QueryResult>, StorageError> {
         if first_sequence.max(1) <= self.get_start_sequence() {
             return Ok(Some(QueryResult::LogStart(self.get_start_sequence())));
         }
         let mut sequences = first_sequence.max(1)..=last_sequence.min(self.log_head.sequence);
+        if let Some(scope) = scope {
+            return scope.read_log_entries(*sequences.start(), *sequences.end(), source);
+        }
         let mut entries = Vec::new();
         let mut page_bytes = 0;
         while page_bytes < PAGE_SIZE_BYTES

@@ -151,6 +151,17 @@ impl Fixture {
         self.apply_decision(&signed)[0]
     }
 
+    pub(crate) fn set_limits(
+        &mut self,
+        operator: u8,
+        limits: OperatorLimits,
+    ) -> Result<u64, EntryError> {
+        self.apply_configuration_change(ConfigurationChange::SetOperatorLimits(
+            get_fingerprint(operator),
+            limits,
+        ))
+    }
+
     pub(crate) fn enrol_robot(&mut self, id: &str, site: &str) {
         assert_eq!(self.apply_action(id, create_enrolment(id, site)), Ok(1));
     }
@@ -223,6 +234,7 @@ pub(crate) fn create_operator(seed: u8, role: Role) -> Operator {
         name: format!("operator-{seed}"),
         public_key: create_key(seed).get_public_key().clone(),
         role,
+        limits: Default::default(),
     }
 }
 

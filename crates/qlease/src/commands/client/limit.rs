@@ -1,4 +1,4 @@
-//! `qlease limit`: the limits on the permanent records that site operators add.
+//! `qlease limit`: the limits on the permanent records that site operators add, and on robots an hour.
 
 use qlease_client::{Client, ClientError};
 use qlease_registry::{Command, LimitScope};
@@ -10,7 +10,7 @@ use super::session::DecisionArguments;
 
 #[derive(clap::Subcommand)]
 pub enum LimitCommand {
-    /// List the sites with retired keys and the operators with blocked IDs since their last reset
+    /// List the sites with retired keys and the operators with blocked IDs since their last reset, and hourly limits
     List,
     /// Set the usage of one limit to zero; needs an administrator
     #[command(group = clap::ArgGroup::new("scope").required(true))]
@@ -18,7 +18,7 @@ pub enum LimitCommand {
         /// The site whose count of retired keys to reset
         #[arg(long, value_name = "NAME", group = "scope")]
         site: Option<String>,
-        /// The operator whose count of blocked IDs to reset
+        /// The operator whose counts of blocked IDs and of robots in this hour to reset
         #[arg(long, value_name = "NAME", group = "scope")]
         operator: Option<String>,
         #[command(flatten)]
@@ -82,7 +82,8 @@ pub async fn run_command(command: LimitCommand, session: &FleetSession) -> anyho
 }
 
 async fn list_limits(client: &Client) -> Result<Vec<Usage>, ClientError> {
-    let (usages, sites, configuration) = tokio::try_join!(
+    let (alerts, usages, sites, configuration) = tokio::try_join!(
+        client.read_alerts(),
         client.list_limit_usage(),
         client.get_full_site_directory(),
         client.get_configuration()
@@ -107,5 +108,14 @@ async fn list_limits(client: &Client) -> Result<Vec<Usage>, ClientError> {
             unit,
         });
     }
+    values.extend(alerts.operators.into_iter().filter_map(|usage| {
+        Some(Usage {
+            scope: "hour",
+            name: usage.name,
+            count: usage.used_count.into(),
+            limit: usage.robots_per_hour?.into(),
+            unit: "robots",
+        })
+    }));
     Ok(values)
 }

@@ -12,6 +12,7 @@ mod gateway_key;
 mod lease;
 mod limit;
 mod operator;
+mod operator_limits;
 mod operator_removal;
 mod pending;
 mod proposal;

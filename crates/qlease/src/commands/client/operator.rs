@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use anyhow::Context;
 use qlease_client::{Client, ClientError, InputError, Proposal};
 use qlease_config::read_public_key;
-use qlease_core::Digest;
-use qlease_registry::{Configuration, ConfigurationChange, Operator, Role};
+use qlease_core::{Digest, SiteId};
+use qlease_registry::{Configuration, ConfigurationChange, Operator, OperatorLimits, Role};
 use serde_json::json;
 
 use super::fleet_session::{FleetSession, Section};
+use super::operator_limits::LimitArguments;
 use super::operator_removal::remove_operator;
 use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
@@ -32,9 +33,24 @@ pub enum OperatorCommand {
         /// What the operator may change
         #[arg(long, value_enum)]
         role: RoleName,
-        /// The sites of a site operator or responder, separated by commas
+        /// The sites of a site operator, responder or viewer, separated by commas; it reads no others
         #[arg(long = "site", value_name = "NAME", value_delimiter = ',')]
         site_names: Vec<String>,
+        #[command(flatten)]
+        limits: LimitArguments,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Set, change or remove limits of an operator, and keep its others
+    #[command(group = clap::ArgGroup::new("changes").required(true).multiple(true).args(["until", "robots_per_hour", "read_all_sites", "read_own_sites"]))]
+    SetLimits {
+        /// The operator's name
+        name: String,
+        #[command(flatten)]
+        limits: LimitArguments,
+        /// Let a site operator or responder read only its sites
+        #[arg(long, conflicts_with = "read_all_sites")]
+        read_own_sites: bool,
         #[command(flatten)]
         proposal: ProposalArguments,
     },
@@ -62,7 +78,7 @@ pub enum RoleName {
     SiteOperator,
     /// Only revokes robots and removes their zones, in the sites in --site
     Responder,
-    /// Only reads
+    /// Only reads, everything or the sites in --site
     Viewer,
 }
 
@@ -89,22 +105,46 @@ pub async fn run_command(command: OperatorCommand, session: &FleetSession) -> an
             public_key_file,
             role,
             site_names,
+            limits,
             proposal,
         } => {
             let (cells, public_key) = (
                 read_configurations().await?,
                 read_public_key(&public_key_file)?,
             );
+            limits.check_role(role)?;
             let roles = resolve_roles(role, &site_names, session).await?.into_iter();
-            let changes = roles.map(|role| {
+            let defaults = limits.resolve_limits(session).await?;
+            let changes = roles.map(|(role, site_ids)| {
+                let limits = defaults.update_limits(
+                    &role,
+                    OperatorLimits {
+                        read_sites: site_ids,
+                        ..OperatorLimits::default()
+                    },
+                );
                 let (name, public_key) = (name.clone(), public_key.clone());
                 ConfigurationChange::AddOperator(Operator {
                     name,
                     public_key,
                     role,
+                    limits: limits.into(),
                 })
             });
             (Vec::from_iter(cells.into_iter().zip(changes)), proposal)
+        }
+        OperatorCommand::SetLimits {
+            name,
+            limits,
+            read_own_sites,
+            proposal,
+        } => {
+            let (cells, update) = (
+                read_configurations().await?,
+                limits.resolve_limits(session).await?,
+            );
+            let changes = update.plan_changes(&name, read_own_sites, cells)?;
+            (changes, proposal)
         }
         OperatorCommand::SetThreshold { count, proposal } => {
             let cells = read_configurations().await?;
@@ -164,18 +204,18 @@ pub fn find_fingerprint(configuration: &Configuration, name: &str) -> anyhow::Re
         .with_context(|| format!("operator {name:?} does not exist"))
 }
 
-/// Returns the role in each selected cell. A cell without any of the sites gets a viewer, because an
+/// Returns the role in each selected cell, and the cell's part of `site_names` if there are any. A cell without any of the sites gets a viewer, because an
 /// enrolment and a revocation read every cell.
 async fn resolve_roles(
     role: RoleName,
     site_names: &[String],
     session: &FleetSession,
-) -> anyhow::Result<Vec<Role>> {
+) -> anyhow::Result<Vec<(Role, Option<Vec<SiteId>>)>> {
     let cell_count = session.fleet.get_cells().len();
     match (role, site_names) {
-        (RoleName::Administrator, []) => Ok(vec![Role::Administrator; cell_count]),
-        (RoleName::Viewer, []) => Ok(vec![Role::Viewer; cell_count]),
-        (RoleName::SiteOperator | RoleName::Responder, [_, ..]) => {
+        (RoleName::Administrator, []) => Ok(vec![(Role::Administrator, None); cell_count]),
+        (RoleName::Viewer, []) => Ok(vec![(Role::Viewer, None); cell_count]),
+        (RoleName::SiteOperator | RoleName::Responder | RoleName::Viewer, [_, ..]) => {
             let cells =
                 (session.fleet.ask_cells(Client::get_site_directory).await).require_all()?;
             let is_unknown = |name: &&String| {
@@ -190,15 +230,22 @@ async fn resolve_roles(
                 let site_ids = site_names
                     .iter()
                     .filter_map(|name| Some(sites.find_site(name).ok()?.id));
-                match role {
-                    _ if site_ids.clone().next().is_none() => Role::Viewer,
-                    RoleName::Responder => Role::Responder(site_ids.collect()),
-                    _ => Role::SiteOperator(site_ids.collect()),
-                }
+                let site_ids = Vec::from_iter(site_ids);
+                let role = match role {
+                    RoleName::Responder if !site_ids.is_empty() => {
+                        Role::Responder(site_ids.clone())
+                    }
+                    RoleName::SiteOperator if !site_ids.is_empty() => {
+                        Role::SiteOperator(site_ids.clone())
+                    }
+                    _ => Role::Viewer,
+                };
+                (role, Some(site_ids))
             })))
         }
         _ => Err(CommandError::Usage(
-            "--role responder or site-operator needs --site, and other roles take none".into(),
+            "--role responder or site-operator needs --site, and an administrator takes none"
+                .into(),
         )
         .into()),
     }
@@ -208,23 +255,40 @@ async fn list_operators(session: &OperatorSession) -> anyhow::Result<Section> {
     let configuration = &session.client.get_configuration().await?;
     session.print_warnings(find_lockout_warning(configuration).as_slice());
     let sites = session.client.get_full_site_directory().await?;
-    let mut rows: Vec<_> = configuration
-        .operators
-        .iter()
-        .map(|(fingerprint, operator)| {
-            [
-                operator.name.clone(),
-                sites.describe_role(&operator.role),
-                fingerprint.to_string(),
-            ]
-        })
-        .collect();
-    rows.sort();
-    let operators = rows.iter().map(|[name, role, fingerprint]| json!({ "name": name, "role": role, "key_fingerprint": fingerprint }));
+    let mut operators = Vec::from_iter(&configuration.operators);
+    operators.sort_by_key(|(_, operator)| &operator.name);
+    let rows = operators.iter().map(|(fingerprint, operator)| {
+        [
+            operator.name.clone(),
+            sites.describe_role(&operator.role),
+            fingerprint.to_string(),
+            sites.describe_limits(&operator.limits).unwrap_or_default(),
+        ]
+    });
+    let operators = operators.iter().map(
+        |(
+            fingerprint,
+            Operator {
+                name, role, limits, ..
+            },
+        )| {
+            let list_names = |site_ids: &Vec<SiteId>| {
+                Vec::from_iter(site_ids.iter().map(|id| sites.get_site_name(*id)))
+            };
+            json!({
+                "name": name,
+                "role": sites.describe_role(role),
+                "key_fingerprint": fingerprint,
+                "until": limits.end.map(qlease_client::format_time),
+                "robots_per_hour": limits.robots_per_hour,
+                "read_sites": limits.read_sites.as_ref().map(list_names),
+            })
+        },
+    );
     let threshold = usize::from(configuration.approval_threshold);
     let summary =
         json!({ "approval_threshold": threshold, "operators": operators.collect::<Vec<_>>() });
-    let table = format_table(["OPERATOR", "ROLE", "KEY FINGERPRINT"], rows);
+    let table = format_table(["OPERATOR", "ROLE", "KEY FINGERPRINT", "LIMITS"], rows);
     let administrators = format_count(threshold, "administrator");
     let text = format!("{table}\n\nA change of operators or replicas needs {administrators}.");
     Ok(Section::new(summary, text))

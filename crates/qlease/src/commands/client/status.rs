@@ -5,7 +5,7 @@ use qlease_client::{ClusterHealth, DiskForecast};
 use super::fleet_session::{FleetSession, Section};
 use super::session::OperatorSession;
 use crate::commands::doctor::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_disk_forecasts,
+    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_alerts, list_disk_forecasts,
     list_feed_warnings, list_replica_problems,
 };
 use crate::exit_code::CommandError;
@@ -16,6 +16,7 @@ struct ClusterStatus<'a> {
     #[serde(flatten)]
     health: &'a ClusterHealth,
     feed_warnings: Vec<String>,
+    alerts: Vec<String>,
     disks: Vec<DiskForecast>,
 }
 
@@ -28,7 +29,11 @@ async fn read_status(session: &OperatorSession) -> anyhow::Result<Section> {
     if health.is_key_refused() {
         return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());
     }
-    let feed_warnings = list_feed_warnings(&session.client, &health).await;
+    let (feed_warnings, alerts) = tokio::join!(
+        list_feed_warnings(&session.client, &health),
+        list_alerts(&session.client, &health)
+    );
+    session.print_warnings(&alerts);
     session.print_warnings(&feed_warnings);
     let disks = list_disk_forecasts(&session.client, &health).await;
     for disk in disks.iter().filter(|disk| disk.is_low) {
@@ -38,6 +43,7 @@ async fn read_status(session: &OperatorSession) -> anyhow::Result<Section> {
     let status = ClusterStatus {
         health: &health,
         feed_warnings,
+        alerts,
         disks,
     };
     Ok(Section {

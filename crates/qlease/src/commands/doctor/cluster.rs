@@ -58,6 +58,14 @@ pub(super) async fn check_cluster(
             );
         }
     }
+    for alert in super::health::list_alerts(client, &health).await {
+        diagnosis.add_check(
+            "ends and limits",
+            Err(alert),
+            Severity::Warning,
+            "Run the command that is named above.",
+        );
+    }
     for warning in list_feed_warnings(client, &health).await {
         diagnosis.add_check(
             "gateway keys",

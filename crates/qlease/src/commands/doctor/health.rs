@@ -29,6 +29,15 @@ pub async fn list_feed_warnings(client: &Client, health: &ClusterHealth) -> Vec<
     }
 }
 
+/// Lists the near ends and the refusals of hourly limits. Without a quorum, none can be read.
+pub async fn list_alerts(client: &Client, health: &ClusterHealth) -> Vec<String> {
+    if !health.has_quorum {
+        return Vec::new();
+    }
+    (client.list_alert_messages().await)
+        .unwrap_or_else(|error| vec![format!("cannot read the alerts: {error}")])
+}
+
 /// Asks only the replicas that have just answered, so that no timeout is added.
 pub async fn list_disk_forecasts(client: &Client, health: &ClusterHealth) -> Vec<DiskForecast> {
     let replicas = health

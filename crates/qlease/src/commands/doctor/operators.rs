@@ -2,11 +2,11 @@
 
 use qlease_client::{Client, ClientError};
 use qlease_core::Digest;
-use qlease_registry::{Configuration, Role};
+use qlease_registry::Configuration;
 
 pub fn find_lockout_warning(configuration: &Configuration) -> Option<String> {
     let operators = configuration.operators.values();
-    let administrators = operators.filter(|operator| operator.role == Role::Administrator);
+    let administrators = operators.filter(|operator| operator.is_permanent_administrator());
     format_lockout_warning(
         administrators.count(),
         configuration.approval_threshold.into(),

@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_core::MonotonicTime;
 use qlease_core::directory::DirectoryStatement;
 use qlease_core::itinerary::Departures;
+use qlease_core::{Digest, MonotonicTime, WallTime};
 use qlease_registry::{
-    Command, DecisionDigest, DecisionRecord, Query, Rejection, Request, Response, SignedDecision,
-    StoredDecision, VerifiedSignatures, check_retired_replica_keys, find_stored_decision,
+    Command, DecisionDigest, DecisionRecord, OperatorLimits, Query, Rejection, Request, Response,
+    SignedDecision, StoredDecision, VerifiedSignatures, check_retired_replica_keys,
+    find_stored_decision,
 };
 
 use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
 use super::gateways::{
-    Gateways, find_accessible_site, has_gateway_access, list_itineraries, read_move_document,
-    sign_zone_table,
+    Gateways, find_accessible_site, has_gateway_access, list_itineraries, list_report_readers,
+    read_move_document, sign_zone_table,
 };
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
@@ -68,10 +69,8 @@ impl Clients {
         request: Request,
     ) -> Result<RequestOutcome, ReplicaError> {
         let caller = requester.client.key_hash;
-        let caller_rejection = scope
-            .phase
-            .get_log()
-            .and_then(|log| log.state.registry.require_operator(&caller).err());
+        let time = scope.context.cluster_clock.get_time(now);
+        let (limits, caller_rejection) = identify_operator(scope.phase, &caller, time);
         let response = match request {
             Request::GetEpochChanges { after } | Request::GetEpochChange(after) => {
                 let mut changes = scope.epochs.list_changes(after);
@@ -107,9 +106,9 @@ impl Clients {
                 }
                 None => create_stateless_response(),
             }),
-            Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => {
-                Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
-            }
+            Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => Some(
+                Response::OperatorKeys(list_report_readers(scope.phase, &caller, time)),
+            ),
             Request::SignDirectory { known_version }
                 if has_gateway_access(scope.phase, &caller) =>
             {
@@ -142,8 +141,13 @@ impl Clients {
             }
             Request::SignDirectory { known_version } => Some(scope.sign_directory(known_version)),
             Request::SignDepartures(departures) => Some(scope.sign_departures(&departures)),
-            Request::GetSubscriptions => {
-                Some(Response::Subscriptions(scope.gateways.list_subscriptions()))
+            Request::GetSubscriptions => Some(Response::Subscriptions(
+                scope.gateways.list_subscriptions(limits),
+            )),
+            Request::GetStatePage { .. } | Request::GetRefusals { .. }
+                if limits.is_some_and(|limits| limits.read_sites.is_some()) =>
+            {
+                Some(Response::Rejected(Rejection::OutsideSites))
             }
             Request::GetRefusals { first_second } => {
                 let page =
@@ -319,6 +323,19 @@ impl RequestScope<'_> {
                 self.context.options.identity_key.sign(&statement),
             )
         }))
+    }
+}
+
+/// Returns the limits of `caller`, or why it is no operator at `time`. Without a state, neither is known.
+fn identify_operator<'a>(
+    phase: &'a Phase,
+    caller: &Digest,
+    time: WallTime,
+) -> (Option<&'a OperatorLimits>, Option<Rejection>) {
+    match (phase.get_registry()).map(|registry| registry.require_current_operator(caller, time)) {
+        Some(Ok(operator)) => (Some(&operator.limits), None),
+        Some(Err(rejection)) => (None, Some(rejection)),
+        None => (None, None),
     }
 }
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
-use qlease_core::{Digest, RobotId, SiteId};
-use qlease_registry::Response;
+use qlease_core::{Digest, RobotId, SiteId, WallTime};
+use qlease_registry::{Operator, OperatorLimits, Response};
 
 use super::phase::Phase;
 use crate::ReplicaOptions;
@@ -24,10 +24,14 @@ impl Gateways {
         self.sites.remove(&link);
     }
 
-    /// Lists the site and key fingerprint of each subscription, whether it is served or refused.
-    pub(super) fn list_subscriptions(&self) -> BTreeSet<(SiteId, Digest)> {
+    /// Lists the site and key fingerprint of each served or refused subscription that `limits` may read.
+    pub(super) fn list_subscriptions(
+        &self,
+        limits: Option<&OperatorLimits>,
+    ) -> BTreeSet<(SiteId, Digest)> {
         self.sites
             .iter()
+            .filter(|(_, site)| limits.is_some_and(|limits| limits.can_read_site(**site)))
             .map(|(link, site)| (*site, link.get_key_hash()))
             .collect()
     }
@@ -39,6 +43,26 @@ pub(super) fn has_gateway_access(phase: &Phase, key_hash: &Digest) -> bool {
         let keys = log.state.registry.gateway_keys();
         !keys.is_required() || keys.contains_key(key_hash)
     })
+}
+
+/// Lists the operators' keys that may read the reports of the gateway with the key `caller` at `time`.
+pub(super) fn list_report_readers(
+    phase: &Phase,
+    caller: &Digest,
+    time: WallTime,
+) -> BTreeSet<Digest> {
+    let Some(registry) = phase.get_registry() else {
+        return BTreeSet::new();
+    };
+    let site = registry.gateway_keys().find_site_id(caller);
+    let operators = registry.get_configuration().operators.iter();
+    let readers = operators.filter(|(_, Operator { limits, .. })| {
+        !limits.has_ended(time)
+            && site.map_or(limits.read_sites.is_none(), |site| {
+                limits.can_read_site(site)
+            })
+    });
+    readers.map(|(key, _)| *key).collect()
 }
 
 /// Finds `site`, if `caller` may read its feed.

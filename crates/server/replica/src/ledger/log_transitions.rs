@@ -133,8 +133,8 @@ impl Ledger {
         log.voter.start_height(&log.state, commit_round);
         (self.reconfiguration).announce_next_keys(&mut self.context, &log.state.registry);
         log.decided = None;
-        for (requester, decision, rejection) in self.mempool.revalidate_entries(&log.state.registry)
-        {
+        let failures = self.mempool.revalidate_entries(now, &log.state.registry);
+        for (requester, decision, rejection) in failures {
             self.refuse_request(now, requester, Some(decision), rejection);
         }
         self.publish_deadlines(now);

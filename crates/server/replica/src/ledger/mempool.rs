@@ -90,9 +90,18 @@ pub(super) struct Mempool {
     deadlines: DeadlineTracker,
     /// R12: the grants that new decisions revoke, each with its site's version.
     pub(super) unannounced_revocations: Vec<(SiteId, SiteVersion, GrantIndex)>,
+    /// Judges the ends of operators' keys.
+    clock: crate::cluster_clock::ClusterClock,
 }
 
 impl Mempool {
+    pub(super) fn new(clock: crate::cluster_clock::ClusterClock) -> Self {
+        Self {
+            clock,
+            ..Self::default()
+        }
+    }
+
     /// Verifies and adds `signed`, unless it is pending. Returns false, without verifying a
     /// signature, if its author has no room left.
     pub(super) fn add_decision(
@@ -117,6 +126,7 @@ impl Mempool {
         if *class_size + queue_size + demand.size > size_max {
             return Ok(false);
         }
+        registry.check_signer_ends(&signed, self.clock.get_time(now))?;
         let decision = registry.verify_decision(signed, verified)?;
         let digest = decision.get_digest();
         if self.arrival_indexes.contains_key(&digest) {
@@ -317,6 +327,7 @@ impl Mempool {
     /// R8: drops what `registry` no longer authorizes, and returns the requests that fail.
     pub(super) fn revalidate_entries(
         &mut self,
+        now: MonotonicTime,
         registry: &Registry,
     ) -> Vec<(Requester, RefusedDecision, Rejection)> {
         self.key_registrations.retain(|_, pending| {
@@ -325,19 +336,21 @@ impl Mempool {
                 .is_ok()
         });
         let version = registry.get_configuration().version;
-        if std::mem::replace(&mut self.configuration_version, version) == version {
+        let time = self.clock.get_time(now);
+        let mut operators = registry.get_configuration().operators.values();
+        if std::mem::replace(&mut self.configuration_version, version) != version {
+            self.deadlines.handle_configuration_change();
+        } else if !operators.any(|operator| operator.limits.has_ended(time)) {
             return Vec::new();
         }
-        self.deadlines.handle_configuration_change();
         let decisions = self.decisions.values();
         let rejected: Vec<_> = decisions
             .filter_map(|pending| {
-                Some((
-                    registry
-                        .authorize_decision(pending.decision.get_signed())
-                        .err()?,
-                    RefusedDecision::from(pending.decision.get_signed()),
-                ))
+                let signed = pending.decision.get_signed();
+                let result = registry
+                    .authorize_decision(signed)
+                    .and(registry.check_signer_ends(signed, time));
+                Some((result.err()?, RefusedDecision::from(signed)))
             })
             .collect();
         let mut failures = Vec::new();

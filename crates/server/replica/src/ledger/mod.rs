@@ -111,6 +111,7 @@ pub(crate) struct Ledger {
     peers: Peers,
     lag_monitor: LagMonitor,
     mempool: Mempool,
+    alert_metrics: status::AlertMetrics,
     holding_reporter: HoldingReporter,
     agreement: Agreement,
     activation: Activation,
@@ -148,12 +149,13 @@ impl Ledger {
             ),
             reconfiguration: Reconfiguration::load(&mut context, key_store)?,
             snapshot_installer: SnapshotInstaller::load(&context)?,
+            mempool: Mempool::new(context.cluster_clock.clone()),
+            alert_metrics: Default::default(),
             context,
             phase: Phase::AwaitingSnapshot,
             activity: Activity::default(),
             peers: Peers::default(),
             lag_monitor: LagMonitor::default(),
-            mempool: Mempool::default(),
             holding_reporter: HoldingReporter::default(),
             agreement: Agreement::default(),
             activation: Activation::default(),
@@ -265,6 +267,8 @@ impl Ledger {
             self.context.options.trust_bundle.get_fault_count_max(),
             now,
         );
+        self.alert_metrics
+            .update_metrics(&self.context, &self.phase, now);
         status::update_metrics(
             &self.context,
             &self.phase,

@@ -1,13 +1,15 @@
 //! Reports the ledger's state to operators, in status responses and metrics.
 
 use qlease_core::MonotonicTime;
-use qlease_registry::{PeerStatus, ReplicaStatus, RulesVersion};
+use qlease_registry::{Alerts, OperatorUsage, PeerStatus, ReplicaStatus, RulesVersion, SiteEnds};
 
 use super::activity::Inactivity;
 use super::context::Context;
 use super::mempool::Mempool;
 use super::peers::Peers;
 use super::phase::Phase;
+
+const ALERT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
 
 pub(super) fn create_status(
     context: &Context,
@@ -89,5 +91,61 @@ pub(super) fn update_metrics(
             .metrics
             .round
             .set(log.voter.consensus.get_round().into());
+    }
+}
+
+/// Publishes the registry's alerts. It reads every near end, so it runs only once in [`ALERT_INTERVAL`].
+#[derive(Default)]
+pub(super) struct AlertMetrics {
+    due_at: MonotonicTime,
+    published: Alerts,
+}
+
+impl AlertMetrics {
+    pub(super) fn update_metrics(&mut self, context: &Context, phase: &Phase, now: MonotonicTime) {
+        let Some(registry) = phase.get_registry().filter(|_| self.due_at <= now) else {
+            return;
+        };
+        self.due_at = now + ALERT_INTERVAL;
+        let alerts = registry.list_alerts(context.cluster_clock.get_time(now), &Default::default());
+        if alerts == self.published {
+            return;
+        }
+        let (metrics, Alerts { sites, operators }) = (&context.metrics, &alerts);
+        let list_sites = |get_value: fn(&SiteEnds) -> u32| {
+            Vec::from_iter(
+                sites
+                    .iter()
+                    .map(|site| (("site", site.name.clone()), get_value(site).into())),
+            )
+        };
+        let list_operators = |get_value: fn(&OperatorUsage) -> u64| {
+            Vec::from_iter(
+                operators
+                    .iter()
+                    .map(|usage| (("operator", usage.name.clone()), get_value(usage))),
+            )
+        };
+        for (family, values) in [
+            (&metrics.ending_grants, list_sites(|site| site.grant_count)),
+            (
+                &metrics.ending_admissions,
+                list_sites(|site| site.admission_count),
+            ),
+            (
+                &metrics.ending_operators,
+                list_operators(|usage| usage.near_end.is_some().into()),
+            ),
+            (
+                &metrics.limit_refusals,
+                list_operators(|usage| usage.refused_count),
+            ),
+        ] {
+            family.clear();
+            for (label, value) in values {
+                family.get_or_create(&vec![label]).set(value);
+            }
+        }
+        self.published = alerts;
     }
 }

@@ -62,6 +62,7 @@ impl Deployment {
                 name: "admin".into(),
                 public_key: deployment.operator_key.get_public_key().clone(),
                 role: Role::Administrator,
+                limits: Default::default(),
             }],
             approval_threshold: 1,
             rules_version: RulesVersion::LATEST,

@@ -21,6 +21,7 @@ pub(crate) fn add_operator(cluster: &mut ReplicaCluster, role: Role) -> SigningK
         name: "second".into(),
         public_key: key.get_public_key().clone(),
         role,
+        limits: Default::default(),
     });
     cluster.decide_command(Command::Configure {
         expected_version: 0,

@@ -146,6 +146,7 @@ fn change_random_key(rng: &mut ChaCha8Rng, cluster: &MockCluster) {
                     name,
                     public_key,
                     role,
+                    limits: Default::default(),
                 }),
             )
         }
