@@ -15,3 +15,8 @@ radio it costs one byte for each header, and at most 42 more once in each update
 
 Both are configuration changes, so they need the approval threshold and reuse its proposals. The command reads the configuration's version
 before the current values, so two concurrent edits cannot undo each other.
+
+## The end of a pilot
+
+`is_enforced` only ends observe-only mode, because a policy that could start it would let the approvers switch off a site's protection. An agent that has
+seen it writes a file. Otherwise `--enforce=false`, or a restart while a gateway withholds every lease, would start the mode again.

@@ -2,6 +2,7 @@
 
 import json
 import os
+from datetime import UTC, datetime
 from pathlib import Path
 
 from .harness import Cells, Cluster, Operator, wait_until
@@ -77,6 +78,7 @@ def test_site_operator_reads_only_its_site_on_every_path(two_sites: Cluster) -> 
     cluster.import_robots(["amr-1", "amr-2"])
     cluster.import_robots(["secret-1"], site="south", labels="kind=secret")
     cluster.submit_change("robot join-token create --site south --label kind=secret --out token")
+    past_time = datetime.now(UTC).isoformat()
     cluster.submit_change("robot revoke amr-2 secret-1")
     contractor = cluster.add_operator("contractor", "--site=north", role="site-operator")
 
@@ -91,7 +93,15 @@ def test_site_operator_reads_only_its_site_on_every_path(two_sites: Cluster) -> 
     for command in "audit export --out log.bin", "backup create --out backup.bin":
         assert "reads only some sites" in contractor.run_qlease(command, check=False).stderr
     assert not list(Path().glob("*.bin"))
+    assert (
+        "reads only some sites"
+        in contractor.run_qlease("robot list --at", past_time, check=False).stderr
+    )
+    stream = contractor.start_qlease("audit list --follow --output json")
+    cluster.submit_change("robot reinstate secret-1")
     contractor.submit_change("robot reinstate amr-2")
+    wait_until(lambda: '"reinstate"' in stream.read_log(), "the stream has the reinstatement")
+    assert not any(word in stream.read_log() for word in ("secret", "south", '"gap"'))
     assert contractor.read_json("status")["alerts"] == []
 
     addresses = [f"127.0.0.1:{7700 + index}" for index in range(7)]

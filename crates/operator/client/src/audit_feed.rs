@@ -227,9 +227,15 @@ impl LogFollower {
     async fn read_page(&mut self) -> CellBatch {
         let (client, first_sequence) = (&self.client, self.position.sequence);
         let head = client.get_log_head().await?;
-        let mut reader = LogReader::new(client, first_sequence, head.sequence);
+        let mut reader = LogReader::new(client, first_sequence, head.sequence).accept_parts();
         let (entries, mut events) = match reader.read_next_page().await {
-            Ok(None) => return Ok(Vec::new()),
+            Ok(None) => {
+                // A key with limited sites may have no part in any entry of the range.
+                if first_sequence <= head.sequence {
+                    (self.position.sequence, self.position.index) = (head.sequence + 1, 0);
+                }
+                return Ok(Vec::new());
+            }
             Ok(Some(entries)) => (entries, Vec::new()),
             Err(ClientError::LogPruned(sequence)) => {
                 (self.position.sequence, self.position.index) = (sequence + 1, 0);

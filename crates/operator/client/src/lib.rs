@@ -35,6 +35,7 @@ mod in_force;
 mod input;
 pub mod inventory;
 pub mod join;
+mod limited_time;
 mod log;
 mod options;
 mod past_robots;
@@ -79,6 +80,7 @@ pub use fleet::{
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
 pub use input::parse_labels;
+pub use limited_time::{CauseTime, ModeTime, SiteLimitedTime};
 pub use log::{DecisionState, DecisionStatus};
 pub use options::{ClientOptions, DEFAULT_TIMEOUT};
 pub use past_robots::{PastTime, list_past_robots};

@@ -118,6 +118,7 @@ impl Client {
 
     pub(crate) async fn read_log_entry(&self, sequence: u64) -> Result<LogEntry, ClientError> {
         let page = LogReader::new(self, sequence, sequence)
+            .accept_parts()
             .read_next_page()
             .await?;
         (page.and_then(|mut entries| entries.pop())).ok_or(ClientError::LogUnavailable(sequence))
@@ -176,6 +177,8 @@ pub(crate) struct LogReader<'a> {
     next_sequence: u64,
     last_sequence: u64,
     accepts_parts: bool,
+    /// The last entry that was skipped because the log starts after it.
+    pruned_sequence: Option<u64>,
 }
 
 impl<'a> LogReader<'a> {
@@ -185,6 +188,7 @@ impl<'a> LogReader<'a> {
             next_sequence: first_sequence.max(1),
             last_sequence,
             accepts_parts: false,
+            pruned_sequence: None,
         }
     }
 
@@ -213,19 +217,20 @@ impl<'a> LogReader<'a> {
                         return Ok(Some(entries));
                     }
                 }
-                Page::LogStart(sequence) => self.next_sequence = sequence + 1,
+                Page::LogStart(sequence) => {
+                    (self.next_sequence, self.pruned_sequence) = (sequence + 1, Some(sequence));
+                }
             }
         }
         Ok(None)
     }
 
-    /// Does [`Self::read_page`], but fails instead of omitting an entry.
+    /// Does [`Self::read_page`], but fails instead of omitting a pruned entry.
     pub(crate) async fn read_next_page(&mut self) -> Result<Option<Vec<LogEntry>>, ClientError> {
-        let expected_sequence = self.next_sequence;
         let page = self.read_page().await?;
-        match self.next_sequence - page.as_ref().map_or(0, Vec::len) as u64 {
-            sequence if sequence == expected_sequence => Ok(page),
-            sequence => Err(ClientError::LogPruned(sequence - 1)),
+        match self.pruned_sequence.take() {
+            Some(sequence) => Err(ClientError::LogPruned(sequence)),
+            None => Ok(page),
         }
     }
 

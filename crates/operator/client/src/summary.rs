@@ -365,6 +365,7 @@ impl SiteDirectory {
                 separation_mm,
                 conservative_speed_mm_s,
                 pose_period_ms,
+                is_enforced,
             } => {
                 let values = [
                     ("separation", separation_mm, "mm"),
@@ -375,7 +376,8 @@ impl SiteDirectory {
                     Some(value) => format!("{name} {value} {unit}"),
                     None => format!("default {name}"),
                 });
-                ("set_site_policy", details.join("; "))
+                let suffix = if *is_enforced { "; enforced" } else { "" };
+                ("set_site_policy", details.join("; ") + suffix)
             }
             SiteSettingsChange::Map(map) => {
                 let floors = map.floors.iter().map(|floor| {

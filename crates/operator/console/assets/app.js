@@ -23,6 +23,7 @@ import { createTokenListPage, createTokenPage } from "./pages/join.js";
 import { createOperationPage } from "./pages/operation.js";
 import { createReplicaListPage } from "./pages/replicas.js";
 import { createRobotListPage, createRobotPage } from "./pages/robots.js";
+import { createOperatorListPage, createOperatorPage, createPolicyPage } from "./pages/settings.js";
 import {
   createStaleAlert,
   ExpectedDelayError,
@@ -53,6 +54,8 @@ const SECTIONS = {
   contacts: [createRobotListPage, createContactPage],
   change: [createChangePage, createOperationPage],
   join: [createTokenListPage, createTokenPage],
+  policy: [createFleetPage, createPolicyPage],
+  operators: [createOperatorListPage, createOperatorPage],
   replicas: [createReplicaListPage],
   decisions: [createAuditPage, createDecisionPage],
 };

@@ -14,7 +14,7 @@ async function submitChange(parameters, until) {
   await waitForText(`until ${until}`);
   await page.getByLabel("Reason").fill("rental");
   await page.getByRole("button", { name: /1 robot$/ }).click();
-  await waitForText(/Acknowledged/);
+  await waitForText("✓ acknowledged");
 }
 
 test("an end is set, announced and removed", async () => {

@@ -29,4 +29,6 @@ pub struct SitePolicy {
     /// The result of [`SiteMap::compute_hash`](crate::site_map::SiteMap::compute_hash) for the
     /// site's map.
     pub map_hash: Option<Digest>,
+    /// Whether the robots' observe-only mode ends. No value of a policy starts that mode.
+    pub is_enforced: bool,
 }

@@ -3,6 +3,7 @@
 //! Robots report to their gateway, and operators read the reports from the gateways. Nothing here
 //! reaches a replica or changes a lease or a verdict.
 
+mod limited_time;
 mod mode;
 mod reason;
 
@@ -12,6 +13,10 @@ use core::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+pub use self::limited_time::{
+    BATCH_ENTRY_COUNT_MAX, ENTRY_DURATION_MAX_MS, LimitCause, LimitedTimeBatch, LimitedTimeEntry,
+    LimitedTimeQuery, LimitedTimeTotals,
+};
 pub use self::mode::{ReportedMode, merge_reports};
 pub use self::reason::{ConservativeReason, SlowdownReason, SurroundingsReason};
 use crate::{RobotId, SiteVersion};

@@ -29,6 +29,7 @@ pub enum SiteSettingsChange {
         separation_mm: Option<u16>,
         conservative_speed_mm_s: Option<u16>,
         pose_period_ms: Option<u16>,
+        is_enforced: bool,
     },
     /// Replaces all floors.
     Map(SiteMap),
@@ -42,6 +43,7 @@ impl SiteSettingsChange {
                 separation_mm,
                 conservative_speed_mm_s,
                 pose_period_ms,
+                ..
             } => [
                 ("separation in mm", separation_mm, SEPARATION_RANGE_MM),
                 (
@@ -83,11 +85,13 @@ impl SiteSettings {
                 separation_mm,
                 conservative_speed_mm_s,
                 pose_period_ms,
+                is_enforced,
             } => {
                 self.policy = SitePolicy {
                     separation_mm,
                     conservative_speed_mm_s,
                     pose_period_ms,
+                    is_enforced,
                     map_hash: self.policy.map_hash,
                 };
                 None

@@ -269,6 +269,7 @@ fn format_status(status: &Status) -> String {
     let rows = [
         ("motion mode", mode),
         ("lease", lease),
+        ("limited", describe_limited_time(status)),
         ("site", status.setup.site.clone()),
         ("gateways", gateways.join(" ")),
         ("epoch", status.epoch.to_string()),
@@ -311,5 +312,33 @@ fn format_status(status: &Status) -> String {
             .chain(reload_row)
             .chain(detection_rows)
             .chain(peer_rows),
+    )
+}
+
+/// Describes the time with a cause for the conservative speed, and the longest causes.
+fn describe_limited_time(status: &qlease_agent::protocol::Status) -> String {
+    const LISTED_CAUSE_COUNT_MAX: usize = 3;
+    let time = &status.limited_time;
+    let causes = time
+        .causes
+        .iter()
+        .take(LISTED_CAUSE_COUNT_MAX)
+        .map(|cause| {
+            let zone = cause
+                .zone
+                .map(|zone| format!(" in zone {zone}"))
+                .unwrap_or_default();
+            format!("; {:.1} s{zone}: {}", cause.limited_s, cause.reason)
+        });
+    format!(
+        "{:.1}% of {:.0} s{}{}",
+        100.0 * time.limited_s / time.measured_s.max(f64::MIN_POSITIVE),
+        time.measured_s,
+        if status.is_pilot_ended {
+            " (the site's policy has ended observe-only mode)"
+        } else {
+            ""
+        },
+        String::from_iter(causes)
     )
 }

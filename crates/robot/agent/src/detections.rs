@@ -170,6 +170,25 @@ pub fn match_detections<'a, Peer>(
 }
 
 impl CheckContext<'_> {
+    /// Finds the zones that `request` names or touches, or else why it has none.
+    pub(crate) fn find_scan_zones(
+        &self,
+        state: &DetectionState,
+        request: &ScanRequest,
+        scan: &Scan,
+    ) -> Result<Result<ZoneSet, LimitReason>, RequestError> {
+        let Some(name) = request.zone else {
+            let map = state.map.as_ref().ok_or(LimitReason::MapUnavailable);
+            return Ok(map.and_then(|map| {
+                locate_zones(&map.locator, request.pose, scan.get_position_bound_m())
+            }));
+        };
+        let zone = self.zones.find_zone(name)?;
+        Ok(zone
+            .map(|zone| ZoneSet::from_iter([zone]))
+            .ok_or(LimitReason::ZoneNamesUnavailable))
+    }
+
     /// Evaluates `request`, from which `scan` was validated.
     pub(crate) fn check_detections<'a>(
         &self,
@@ -178,16 +197,7 @@ impl CheckContext<'_> {
         (request, scan): (&ScanRequest, &Scan),
         peers: impl Iterator<Item = (&'a RobotId, &'a PeerState)>,
     ) -> Result<DetectionResult, RequestError> {
-        let zones = match request.zone {
-            Some(name) => {
-                let zone = self.zones.find_zone(name)?;
-                zone.map(|zone| ZoneSet::from_iter([zone]))
-                    .ok_or(LimitReason::ZoneNamesUnavailable)
-            }
-            None => (state.map.as_ref().ok_or(LimitReason::MapUnavailable)).and_then(|map| {
-                locate_zones(&map.locator, request.pose, scan.get_position_bound_m())
-            }),
-        };
+        let zones = self.find_scan_zones(state, request, scan)?;
         let check_peer = |_: &RobotId, peer: &PeerState| {
             let zones = zones.as_ref().or(Err(NeighbourReason::ZoneUnknown))?;
             let mut verdicts = zones

@@ -4,8 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use qlease_core::pose::PeerPose;
+use qlease_core::status::{LimitCause, SlowdownReason};
 use qlease_core::{Epoch, MonotonicTime, RobotId, SiteVersion, ZoneId};
 use qlease_detection::{Detection, OwnPose};
 use qlease_robot::peer::MessageAuthenticator;
@@ -357,6 +359,12 @@ pub struct Status {
     pub slowdown_count: u64,
     /// The time without a lease since the first one.
     pub slowdown_duration_ms: u64,
+    /// The time with a cause for the conservative speed, in either mode, since the robot joined its site.
+    #[serde(default)]
+    pub limited_time: Box<LimitedTime>,
+    /// Whether the site's policy has ended the observe-only mode that the configuration asks for.
+    #[serde(default)]
+    pub is_pilot_ended: bool,
     /// Completed key exchanges.
     pub key_exchange_count: u64,
     /// The site version of the grant table in use. Without one, each new peer costs a Merkle path.
@@ -370,6 +378,45 @@ pub struct Status {
     pub detections: Option<Box<DetectionStatus>>,
     /// All contacts.
     pub peers: BTreeMap<RobotId, PeerState>,
+}
+
+/// How long a robot has had a cause for the conservative speed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LimitedTime {
+    /// All the time that was counted.
+    pub measured_s: f64,
+    /// The part of it with a cause.
+    pub limited_s: f64,
+    /// That part by reason and zone, the longest first.
+    pub causes: Vec<CauseTime>,
+}
+
+/// The time with one cause.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`LimitCause` describes the fields")]
+pub struct CauseTime {
+    pub reason: SlowdownReason,
+    pub zone: Option<ZoneId>,
+    pub limited_s: f64,
+}
+
+impl LimitedTime {
+    pub(crate) fn from_totals(totals: BTreeMap<Option<LimitCause>, Duration>) -> Self {
+        let causes = totals.iter().filter_map(|(cause, duration)| {
+            cause.map(|LimitCause { reason, zone }| CauseTime {
+                reason,
+                zone,
+                limited_s: duration.as_secs_f64(),
+            })
+        });
+        let mut causes = Vec::from_iter(causes);
+        causes.sort_by(|left, right| right.limited_s.total_cmp(&left.limited_s));
+        Self {
+            measured_s: totals.values().sum::<Duration>().as_secs_f64(),
+            limited_s: causes.iter().map(|cause| cause.limited_s).sum(),
+            causes,
+        }
+    }
 }
 
 /// Whether a robot's sensors suffice for `check_detections`.

@@ -23,6 +23,7 @@ const KEY_FILE_NAME: &str = "robot.key";
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
 const EPOCH_PREVIEW_FILE_NAME: &str = "epoch-preview.bin";
 const SITE_MAP_FILE_NAME: &str = "site-map.bin";
+const PILOT_END_FILE_NAME: &str = "pilot-ended";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
@@ -162,6 +163,24 @@ impl StateDirectory {
     pub(crate) fn write_policy_speed(&self, speed_mm_s: Option<u16>) -> Result<(), ConfigError> {
         let path = self.path.join(POLICY_SPEED_FILE_NAME);
         write_file(&path, &codec::encode(&speed_mm_s), FileAccess::Private)
+    }
+
+    /// Returns whether a policy has ended observe-only mode, or that is unknown.
+    pub(crate) fn is_pilot_ended(&self) -> bool {
+        self.path
+            .join(PILOT_END_FILE_NAME)
+            .try_exists()
+            .unwrap_or(true)
+    }
+
+    pub(crate) fn write_pilot_end(&self) -> Result<(), ConfigError> {
+        let text =
+            b"The site's policy has ended observe-only mode. Delete this file for another pilot.\n";
+        write_file(
+            &self.path.join(PILOT_END_FILE_NAME),
+            text,
+            FileAccess::Private,
+        )
     }
 
     /// Reads the last grant table, whose root a lease must still authenticate. Without a file it is empty.

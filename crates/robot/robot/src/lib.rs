@@ -15,6 +15,7 @@ mod config;
 mod error;
 mod event;
 pub mod holder;
+mod limit_meter;
 mod link;
 mod mapping;
 mod motion;

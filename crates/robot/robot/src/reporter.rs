@@ -5,19 +5,24 @@
 
 use core::mem::{Discriminant, discriminant};
 
-use qlease_core::MonotonicTime;
 use qlease_core::floor_plan::{PositionMm, UNMATCHED_COUNT_MAX};
 use qlease_core::session::{SYNC_PERIOD_MAX, SyncItem};
 use qlease_core::status::{
-    ConservativeReason, REPORT_INTERVAL, Report, RobotStatus, SlowdownReason, SurroundingsReason,
+    ConservativeReason, LimitCause, REPORT_INTERVAL, Report, RobotStatus, SlowdownReason,
+    SurroundingsReason,
 };
+use qlease_core::{MonotonicTime, ZoneId};
 
+use crate::limit_meter::LimitMeter;
 use crate::view::SiteView;
 
 #[derive(Debug)]
 pub(crate) struct StatusReporter {
     pub(crate) is_observe_only: bool,
     pub(crate) surroundings_reason: Option<SurroundingsReason>,
+    /// The zone of the application's latest check, and its cause for a limit, however brief.
+    pub(crate) latest_check: (Option<ZoneId>, Option<SurroundingsReason>),
+    pub(crate) meter: LimitMeter,
     next_report_time: MonotonicTime,
     /// Whether a sync has had the report that is due.
     is_sent: bool,
@@ -35,6 +40,14 @@ impl StatusReporter {
         Self {
             is_observe_only: false,
             surroundings_reason: None,
+            latest_check: (None, None),
+            meter: LimitMeter::new(
+                now,
+                Some(LimitCause {
+                    reason: SlowdownReason::Renewal(ConservativeReason::Starting),
+                    zone: None,
+                }),
+            ),
             next_report_time: now + REPORT_INTERVAL / 2,
             is_sent: false,
             has_lease: false,
@@ -61,10 +74,22 @@ impl StatusReporter {
         view: &SiteView,
         failure_reason: ConservativeReason,
     ) {
-        let mode = self
-            .get_reason(now, view, failure_reason)
-            .as_ref()
-            .map(discriminant);
+        let reason = self.get_reason(now, view, failure_reason);
+        let mode = reason.as_ref().map(discriminant);
+        let (zone, check_reason) = self.latest_check;
+        let (reason, start_time) = match reason {
+            // A suspended robot notices the end of its lease late. A withdrawn lease has no deadline.
+            Some(SlowdownReason::Renewal(_)) if self.has_lease => (
+                reason,
+                Some(view.get_lease_deadline())
+                    .filter(|deadline| *deadline > MonotonicTime::ZERO)
+                    .unwrap_or(now),
+            ),
+            Some(SlowdownReason::Renewal(_)) => (reason, now),
+            _ => (check_reason.map(SlowdownReason::Surroundings), now),
+        };
+        self.meter
+            .set_cause(start_time, reason.map(|reason| LimitCause { reason, zone }));
         self.has_lease = now < view.get_lease_deadline();
         if self.mode != mode {
             (self.mode, self.mode_start_time) = (mode, now);
@@ -92,6 +117,11 @@ impl StatusReporter {
         })
     }
 
+    /// Creates the item that accompanies a report.
+    pub(crate) fn create_time_item(&mut self, now: MonotonicTime) -> SyncItem {
+        SyncItem::LimitedTime(self.meter.prepare_batch(now, self.is_observe_only))
+    }
+
     pub(crate) fn set_unmatched(&mut self, mut positions_mm: impl Iterator<Item = PositionMm>) {
         self.unmatched_mm.fill_with(|| positions_mm.next());
     }
@@ -105,6 +135,7 @@ impl StatusReporter {
     /// Handles the reply to a scheduled sync.
     pub(crate) fn handle_acknowledgement(&mut self, now: MonotonicTime) {
         if core::mem::take(&mut self.is_sent) {
+            self.meter.acknowledge_batch();
             self.next_report_time = now + REPORT_INTERVAL - SYNC_PERIOD_MAX / 2;
         }
     }

@@ -7,11 +7,14 @@ mod sessions;
 mod start;
 mod sync;
 
+use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use core::net::SocketAddr;
+use core::time::Duration;
 
 use qlease_core::radio::GatewayMessage;
 use qlease_core::session::{AccessPointId, HandshakeReply};
+use qlease_core::status::LimitCause;
 use qlease_core::{
     ClockReading, DatagramType, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion,
     TrustBundle, ZoneId,
@@ -164,6 +167,24 @@ impl Robot {
         if core::mem::replace(&mut self.reporter.surroundings_reason, reason) != reason {
             self.update_reported_mode(now);
         }
+    }
+
+    /// Sets the `zone` of the application's latest check, and why that check limits the speed now. The
+    /// robot counts that time for operators, also in observe-only mode.
+    pub fn set_check_result(
+        &mut self,
+        now: MonotonicTime,
+        zone: Option<ZoneId>,
+        reason: Option<SurroundingsReason>,
+    ) {
+        if core::mem::replace(&mut self.reporter.latest_check, (zone, reason)) != (zone, reason) {
+            self.update_reported_mode(now);
+        }
+    }
+
+    /// Returns the time since the robot's creation by its cause for a limit. `None` is full speed.
+    pub fn list_limited_time(&self, now: MonotonicTime) -> BTreeMap<Option<LimitCause>, Duration> {
+        self.reporter.meter.list_totals(now)
     }
 
     /// Sets the detections that limit the speed because they match no robot, in the frame of the

@@ -34,11 +34,15 @@ pub(crate) struct DiscoveryState {
 
 impl StatusTable {
     pub(crate) fn new(seed: [u8; 32], identity_seed: [u8; 32]) -> Self {
+        let sessions = SessionTable::new(identity_seed);
+        sessions.limited_time.lock().process_id = u64::from_le_bytes(
+            qlease_core::Digest::compute("qlease/process-id", &seed).get_prefix(),
+        );
         Self {
             discovery: Mutex::default(),
             forwarding_targets: ForwardingTargets::new(seed),
             contact_history: Arc::default(),
-            sessions: SessionTable::new(identity_seed),
+            sessions,
             starts: Mutex::default(),
         }
     }

@@ -200,7 +200,10 @@ impl RobotHook for Collusion {
             let proofs = set.iter().flat_map(|set| &set.proofs);
             let exchange_peers = sync.items.iter().filter_map(|item| match item {
                 SyncItem::Exchange { peer, .. } => Some(peer),
-                SyncItem::LookUp(_) | SyncItem::Unmatched(_) | SyncItem::Table(_) => None,
+                SyncItem::LookUp(_)
+                | SyncItem::Unmatched(_)
+                | SyncItem::LimitedTime(_)
+                | SyncItem::Table(_) => None,
             });
             for peer in proofs
                 .filter_map(|item| self.sessions.find_robot(&item.peer))

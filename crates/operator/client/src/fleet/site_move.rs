@@ -126,6 +126,7 @@ impl SiteMove {
             separation_mm,
             conservative_speed_mm_s,
             pose_period_ms,
+            is_enforced,
             ..
         } = settings.policy;
         let map_hash = target_settings.policy.map_hash;
@@ -138,6 +139,7 @@ impl SiteMove {
                 separation_mm,
                 conservative_speed_mm_s,
                 pose_period_ms,
+                is_enforced,
             });
         }
         for polygon in (settings.map.floors.iter_mut()).flat_map(|floor| &mut floor.polygons) {

@@ -29,6 +29,7 @@ import { createStaleAlert, dimIfStale } from "../refresh.js";
 import { createVerdict } from "../verdict.js";
 import { createRecentChangeLoader } from "./audit.js";
 import { createCellTable, formatReadyCount, formatTolerance } from "./replicas.js";
+import { loadLimitedTime } from "./settings.js";
 
 /** The content of these pages causes no request to a replica or a gateway. */
 const REFRESH_INTERVAL_MS = 1000;
@@ -89,6 +90,7 @@ export const createFleetPage = () => ({
 /** @type {PageFactory} */
 export const createSitePage = ({ key: site, parameters: { cell: cellName } }) => ({
   title: `Site ${site}`,
+  loadFooter: () => loadLimitedTime(site, cellName),
   refreshIntervalMs: REFRESH_INTERVAL_MS,
   async loadContent() {
     /** @type {Schemas["Zone"][]} */

@@ -11,6 +11,7 @@ mod overview;
 mod robots;
 mod scope;
 mod search;
+mod settings;
 mod signer;
 
 use std::sync::Arc;
@@ -104,6 +105,7 @@ pub(crate) fn create_api_router(state: Arc<ApiState>) -> Router {
         .route("/audit/archive", get(audit::download_archive))
         .route("/audit/prune", post(audit::prune_log))
         .merge(join::create_router())
+        .merge(settings::create_router())
         .fallback(async |OriginalUri(uri)| ApiError::NotFound(format!("route {:?}", uri.path())))
         .method_not_allowed_fallback(async || ApiError::MethodNotAllowed)
         .layer(from_fn_with_state(state.clone(), signer::identify_signer))

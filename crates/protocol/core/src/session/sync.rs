@@ -173,6 +173,8 @@ pub enum SyncItem {
     Unmatched(crate::floor_plan::PositionMm),
     /// Asks for as much of the grant table as fits the rest of the reply's datagram.
     Table(super::TableRequest),
+    /// How long the sender has been limited. It accompanies a report, and is only shown to operators.
+    LimitedTime(crate::status::LimitedTimeBatch),
 }
 
 /// A step of a key exchange between two robots. `Key` is the sender's ML-KEM-512 public key.

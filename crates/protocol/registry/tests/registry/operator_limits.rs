@@ -92,6 +92,7 @@ fn r16_no_other_entry_takes_trust_beyond_the_limit() {
         id: hash_key("move"),
         peer: fixture.cluster.bundle.cluster,
         source_version: 1,
+        target_version: 0,
         origin: hash_key("c"),
         key_hash: hash_key("c"),
     };

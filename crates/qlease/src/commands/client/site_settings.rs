@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Context;
+use qlease_client::ModeTime;
 use qlease_client::inventory::decode_text;
 use qlease_client::zone_set::{ZONE_SET_SIZE_MAX, parse_zone_set};
-use qlease_config::read_file;
+use qlease_config::{HostAddress, read_file};
 use qlease_core::site_map::{Floor, SiteMap};
 use qlease_registry::{ConfigurationChange, SiteSettings, SiteSettingsChange, SiteSummary};
 use serde_json::json;
@@ -15,12 +16,17 @@ use super::fleet_session::FleetSession;
 use super::proposal::{ProposalArguments, propose_change};
 use super::session::OperatorSession;
 use crate::exit_code::CommandError;
-use crate::terminal::format_table;
+use crate::terminal::{format_optional, format_table};
 
 #[derive(clap::Subcommand)]
 pub enum SettingsCommand {
     /// Show a site's policy and the floors of its map
     Show {
+        /// The site
+        name: String,
+    },
+    /// Show how long a site's robots were slowed, or would have been in observe-only mode, by reason and zone
+    LimitedTime {
         /// The site
         name: String,
     },
@@ -56,6 +62,9 @@ pub struct PolicyArguments {
     /// The time between two poses of a robot, or `default`
     #[arg(long, value_name = "MILLISECONDS", value_parser = parse_units)]
     pose_period_ms: Option<PolicyValue>,
+    /// End the observe-only mode of the site's robots; =false only lets robots that join later use it
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    enforce: Option<bool>,
 }
 
 #[derive(clap::Args)]
@@ -77,6 +86,7 @@ struct PolicyValue(Option<u16>);
 
 pub async fn run_command(command: SettingsCommand, session: &FleetSession) -> anyhow::Result<()> {
     let (SettingsCommand::Show { name }
+    | SettingsCommand::LimitedTime { name }
     | SettingsCommand::SetPolicy { name, .. }
     | SettingsCommand::SetMap { name, .. }) = &command;
     let session = &session.find_site_cell(name).await?;
@@ -87,6 +97,7 @@ pub async fn run_command(command: SettingsCommand, session: &FleetSession) -> an
     let settings = session.client.get_site_settings(site.id).await?;
     let (change, proposal) = match command {
         SettingsCommand::Show { .. } => return print_settings(site, &settings, session),
+        SettingsCommand::LimitedTime { .. } => return print_limited_time(site, session).await,
         SettingsCommand::SetPolicy {
             values, proposal, ..
         } => {
@@ -98,6 +109,7 @@ pub async fn run_command(command: SettingsCommand, session: &FleetSession) -> an
                     settings.policy.conservative_speed_mm_s,
                 ),
                 pose_period_ms: merge_value(values.pose_period_ms, settings.policy.pose_period_ms),
+                is_enforced: values.enforce.unwrap_or(settings.policy.is_enforced),
             };
             (change, proposal)
         }
@@ -206,11 +218,12 @@ fn print_settings(
             json!(convert_value(settings.policy.conservative_speed_mm_s)),
         ),
         ("pose_period_ms", json!(settings.policy.pose_period_ms)),
+        ("enforce", json!(settings.policy.is_enforced)),
     ];
     let mut result = json!({ "name": site.name, "floors": floors });
     let mut rows = Vec::new();
     for (key, value) in values {
-        let text = value.as_number().map(ToString::to_string);
+        let text = (!value.is_null()).then(|| value.to_string());
         rows.push([key.into(), text.unwrap_or("default".into())]);
         result[key] = value;
     }
@@ -222,4 +235,48 @@ fn print_settings(
         .print_result(&session.client.label_value(result), || {
             format_table(["SETTING", "VALUE"], rows)
         })
+}
+
+async fn print_limited_time(site: &SiteSummary, session: &OperatorSession) -> anyhow::Result<()> {
+    let (client, directory) = (
+        &session.client,
+        session.client.get_gateway_directory().await?,
+    );
+    let mut gateways = client.list_site_gateways(&site.name, &directory);
+    if gateways.is_empty() {
+        gateways = HostAddress::list_published(&directory, &site.name);
+    }
+    anyhow::ensure!(
+        !gateways.is_empty(),
+        "site {} has no published or configured gateway",
+        site.name
+    );
+    let time = client.fetch_limited_time(site, &gateways).await;
+    session.print_warnings(&time.warnings);
+    let format_mode = |(title, mode): (&str, &ModeTime)| {
+        let rows = mode.causes.iter().map(|cause| {
+            [
+                format!("{:.1}", cause.limited_s),
+                format!("{:.2}%", cause.percent),
+                format_optional(cause.zone.as_ref()),
+                cause.reason.to_string(),
+            ]
+        });
+        let table = format_table(["SECONDS", "SHARE", "ZONE", "REASON"], rows);
+        let (limited_s, measured_s) = (mode.limited_s, mode.measured_s);
+        (measured_s > 0.0).then(|| {
+            format!("{title} for {limited_s:.0} of {measured_s:.0} robot-seconds ({:.2}%).\n{table}\n\n", 100.0 * limited_s / measured_s)
+        })
+    };
+    let modes = [
+        ("Enforcing robots were limited", &time.enforcing),
+        (
+            "Observe-only robots would have been limited",
+            &time.observe_only,
+        ),
+    ];
+    let text = String::from_iter(modes.into_iter().filter_map(format_mode));
+    session.output.print_result(&client.label_value(&time), || {
+        text + "Each gateway counts from its start."
+    })
 }

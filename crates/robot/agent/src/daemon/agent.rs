@@ -13,6 +13,8 @@ use tokio::sync::{Notify, watch};
 use super::contacts::{ConnectionId, ContactTracker};
 use super::epoch_preview::PreviewCache;
 use super::holder::Holder;
+use super::latest_check::{Check, LatestCheck};
+use super::limit_causes::find_first_reason;
 use super::motion::MotionReporter;
 use super::scans::ScanState;
 use super::site_map::SiteMapCache;
@@ -20,8 +22,8 @@ use super::zone_names::{RobotState, ZoneNames};
 use crate::AgentConfig;
 use crate::detections::{DetectionResult, ScanRequest};
 use crate::protocol::{
-    ErrorCode, Greeting, Motion, PROTOCOL_VERSION, Request, RequestError, Response, SetupStatus,
-    Status, Update, check_payload_size,
+    ErrorCode, Greeting, LimitedTime, Motion, PROTOCOL_VERSION, Request, RequestError, Response,
+    SetupStatus, Status, Update, check_payload_size,
 };
 use crate::request_socket::SocketRelay;
 use crate::store::generate_integer;
@@ -89,6 +91,10 @@ impl SharedAgent {
                 reporter,
                 scans: ScanState::default(),
                 policy_speed_mm_s: None,
+                is_enforced: false,
+                allows_observe_only: config.observe_only,
+                robot_id: config.robot_id.clone(),
+                latest_check: LatestCheck::default(),
                 configured_speeds_m_s: [config.robot.conservative_speed_m_s; 2],
                 slew_offset_us: qlease_clock::read_slew_offset_us(),
             }),
@@ -171,8 +177,8 @@ impl SharedAgent {
                 self.contacts_changed.notify_one();
                 let result =
                     agent.check_surroundings(now, own_id, &zone, &neighbours, &approaching);
-                let causes = &mut agent.tracker.limit_causes;
-                causes.record_check(now, result.as_ref().ok());
+                let check = Check::Surroundings { zone, neighbours };
+                agent.record_check(now, result.as_ref().ok(), check);
                 result.map(Response::Surroundings)
             }
             Request::CheckDetections {
@@ -287,6 +293,12 @@ pub(super) struct Agent {
     configured_speeds_m_s: [f64; 2],
     /// The conservative speed in the last policy. It outlasts a restart and the robot core.
     pub(super) policy_speed_mm_s: Option<u16>,
+    /// Whether a policy has ended observe-only mode. It outlasts a restart, and no policy undoes it.
+    pub(super) is_enforced: bool,
+    /// As in the robot's file.
+    allows_observe_only: bool,
+    robot_id: RobotId,
+    latest_check: LatestCheck,
     pub(super) scans: ScanState,
     pub(super) tracker: ContactTracker,
     zone_names: ZoneNames,
@@ -301,7 +313,7 @@ pub(super) struct Agent {
 pub(super) struct Outputs {
     pub(super) transmits: Vec<Transmit>,
     pub(super) has_new_epoch: bool,
-    pub(super) has_new_policy_speed: bool,
+    pub(super) has_new_policy: bool,
     pub(super) timeout: MonotonicTime,
 }
 
@@ -327,8 +339,7 @@ impl Agent {
 
     /// Applies the settings that need no new robot core.
     pub(super) fn apply_config(&mut self, config: &AgentConfig) {
-        self.robot.set_observe_only(config.observe_only);
-        self.reporter.is_observe_only = config.observe_only;
+        self.allows_observe_only = config.observe_only;
         self.configured_speeds_m_s = [
             config.robot.conservative_speed_m_s,
             config.get_conservative_speed_max_m_s(),
@@ -343,6 +354,15 @@ impl Agent {
     /// lease, the last policy may be outdated or another site's, so it can only lower the speed.
     fn apply_policy(&mut self) {
         let policy = self.robot.get_site_policy().copied();
+        if self.allows_observe_only
+            && !self.is_enforced
+            && policy.is_some_and(|policy| policy.is_enforced)
+        {
+            tracing::warn!("the site's policy has ended observe-only mode");
+            self.is_enforced = true;
+        }
+        self.reporter.is_observe_only = self.allows_observe_only && !self.is_enforced;
+        self.robot.set_observe_only(self.reporter.is_observe_only);
         let [speed_m_s, mut speed_max_m_s] = self.configured_speeds_m_s;
         match policy {
             Some(policy) => self.policy_speed_mm_s = policy.conservative_speed_mm_s,
@@ -419,11 +439,12 @@ impl Agent {
             request.send(&mut self.robot);
         }
         self.epoch_preview.send_due_request(now, &mut self.robot);
-        let previous_speed_mm_s = self.policy_speed_mm_s;
+        let previous_policy = (self.policy_speed_mm_s, self.is_enforced);
         self.apply_policy();
         self.reporter
             .record_mode(now, self.robot.get_motion_mode(now));
         let mut state = self.build_state(now);
+        self.count_limited_time(now, &state);
         // An expiry is a change too, and has a more precise reason than a client can infer.
         let deadlines = state.peers.values().map(|peer| peer.valid_until_us).chain([
             state.motion.valid_until_us,
@@ -443,9 +464,22 @@ impl Agent {
         Outputs {
             transmits: std::iter::from_fn(|| self.robot.poll_transmit()).collect(),
             has_new_epoch,
-            has_new_policy_speed: self.policy_speed_mm_s != previous_speed_mm_s,
+            has_new_policy: (self.policy_speed_mm_s, self.is_enforced) != previous_policy,
             timeout,
         }
+    }
+
+    /// Gives the robot core the result that the latest check has in `state`.
+    fn count_limited_time(&mut self, now: MonotonicTime, state: &Update) {
+        let context = CheckContext {
+            now,
+            own_id: &self.robot_id,
+            conservative_speed_m_s: self.conservative_speed_m_s,
+            motion: state.motion,
+            zones: state.zones.as_ref().expect("the whole state has the zones"),
+        };
+        let (zone, reason) = self.latest_check.compute_result(&context, &state.peers);
+        self.robot.set_check_result(now, zone, reason);
     }
 
     /// Adds the well-formed `neighbours` of a rejected check to the contact report, and marks that
@@ -456,6 +490,13 @@ impl Agent {
     ) {
         self.robot.record_contact_gap();
         neighbours.for_each(|robot_id| self.robot.record_unlocated_contact(robot_id));
+    }
+
+    /// Notes the `result` of `check`, which is `None` if the request was invalid.
+    fn record_check(&mut self, now: MonotonicTime, result: Option<&Surroundings>, check: Check) {
+        self.tracker.limit_causes.record_check(now, result);
+        let check = result.map_or(Check::INVALID, |_| check);
+        self.latest_check.record_check(now, check);
     }
 
     fn check_surroundings(
@@ -513,6 +554,8 @@ impl Agent {
             (request, &scan),
             peers.iter(),
         );
+        let zones = context.find_scan_zones(&self.scans.state, request, &scan);
+        let zone = zones.ok().and_then(|zones| zones.ok()?.iter().next());
         // The pose is sent even if the zone is unknown, so that only this robot is slowed.
         let result = result.inspect_err(|_| {
             self.record_invalid_scan(now);
@@ -522,6 +565,18 @@ impl Agent {
         self.tracker
             .record_scan(&mut self.robot, now, &scan, &result.matches, result.reason);
         self.scans.record_result(now, &scan, &result);
+        let untrusted = result.matches.iter().filter(|entry| entry.is_limiting);
+        let reason = find_first_reason(
+            result.reason,
+            untrusted.map(|entry| entry.robot_id.as_ref()),
+        );
+        // Equipment has no zones, and no speed to limit.
+        let has_zones = self
+            .robot
+            .get_grant()
+            .is_some_and(|grant| !grant.zones.is_empty());
+        self.latest_check
+            .record_check(now, Check::Finished((zone, reason.filter(|_| has_zones))));
         if self.reporter.is_observe_only {
             self.scans.log_observations(now);
         }
@@ -549,6 +604,7 @@ impl Agent {
     fn record_invalid_scan(&mut self, now: MonotonicTime) {
         self.robot.record_contact_gap();
         self.tracker.limit_causes.record_check(now, None);
+        self.latest_check.record_check(now, Check::INVALID);
     }
 
     fn build_zone_state(&self, now: MonotonicTime) -> ZoneState {
@@ -605,6 +661,8 @@ impl Agent {
             zones: Vec::from_iter(self.robot.iter_admitted_zones(now).map(|(zone, _)| zone)),
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
+            limited_time: LimitedTime::from_totals(self.robot.list_limited_time(now)).into(),
+            is_pilot_ended: self.allows_observe_only && self.is_enforced,
             grant_table_version: self.robot.get_grant_table_version(),
             key_exchange_count: self.robot.get_peer_statistics().key_exchange_count,
             storage_error: self

@@ -53,18 +53,9 @@ impl LimitCauses {
         robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
     ) {
         self.record_untrusted(now, robot_ids.filter(|_| reason.is_none()));
-        let reason = match reason {
-            // Without a lease every neighbour is untrusted, and the robot core reports the reason.
-            None | Some(LimitReason::Motion(_)) => return,
-            Some(LimitReason::StaleScan) => SurroundingsReason::InvalidCheck,
-            Some(LimitReason::ZoneNotAdmitted | LimitReason::OutsideZones) => {
-                SurroundingsReason::ZoneNotAdmitted
-            }
-            Some(LimitReason::ZoneNamesUnavailable | LimitReason::MapUnavailable) => {
-                SurroundingsReason::ZoneNamesUnavailable
-            }
-        };
-        self.record_cause(now, (reason, None));
+        if let Some(reason) = reason.and_then(convert_reason) {
+            self.record_cause(now, (reason, None));
+        }
     }
 
     /// Records a check with the untrusted neighbours `robot_ids`. `None` is an unidentified one.
@@ -78,11 +69,7 @@ impl LimitCauses {
             now < observation.expiry
         });
         for robot_id in robot_ids {
-            let reason = match robot_id {
-                Some(_) => SurroundingsReason::UntrustedNeighbour,
-                None => SurroundingsReason::UnidentifiedNeighbour,
-            };
-            self.record_cause(now, (reason, robot_id.cloned()));
+            self.record_cause(now, (get_neighbour_reason(robot_id), robot_id.cloned()));
         }
     }
 
@@ -106,6 +93,34 @@ impl LimitCauses {
         };
         self.0.insert(cause, observation);
     }
+}
+
+/// Returns the first cause of a check with `reason` and the untrusted neighbours `robot_ids`.
+pub(super) fn find_first_reason<'a>(
+    reason: Option<LimitReason>,
+    robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
+) -> Option<SurroundingsReason> {
+    reason.map_or_else(|| robot_ids.map(get_neighbour_reason).min(), convert_reason)
+}
+
+fn convert_reason(reason: LimitReason) -> Option<SurroundingsReason> {
+    Some(match reason {
+        // Without a lease every neighbour is untrusted, and the robot core reports the reason.
+        LimitReason::Motion(_) => return None,
+        LimitReason::StaleScan => SurroundingsReason::InvalidCheck,
+        LimitReason::ZoneNotAdmitted | LimitReason::OutsideZones => {
+            SurroundingsReason::ZoneNotAdmitted
+        }
+        LimitReason::ZoneNamesUnavailable | LimitReason::MapUnavailable => {
+            SurroundingsReason::ZoneNamesUnavailable
+        }
+    })
+}
+
+fn get_neighbour_reason(robot_id: Option<&RobotId>) -> SurroundingsReason {
+    robot_id.map_or(SurroundingsReason::UnidentifiedNeighbour, |_| {
+        SurroundingsReason::UntrustedNeighbour
+    })
 }
 
 #[cfg(test)]

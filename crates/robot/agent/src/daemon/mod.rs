@@ -6,6 +6,7 @@ mod contacts;
 mod download;
 mod epoch_preview;
 mod holder;
+mod latest_check;
 mod limit_causes;
 mod motion;
 mod multicast;
@@ -117,6 +118,7 @@ async fn run_daemon(
         tracing::warn!(%error, "cannot read the policy's speed, so the file's applies until a lease");
         None
     });
+    agent.lock().is_enforced = state.is_pilot_ended();
     agent.lock().apply_config(&config);
     match state.read_site_map() {
         Ok(map) => map
@@ -242,7 +244,7 @@ async fn drive_robot(
                 agent.is_epoch_stored.send_replace(false);
             }
         }
-        if outputs.has_new_epoch || outputs.has_new_policy_speed {
+        if outputs.has_new_epoch || outputs.has_new_policy {
             agent.storage_due.notify_one();
         }
         for transmit in outputs.transmits {

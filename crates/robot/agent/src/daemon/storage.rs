@@ -65,6 +65,7 @@ struct Snapshot {
     site_map: Option<(Digest, Arc<SiteMap>)>,
     epoch_preview: Option<(PreviewTag, Arc<EpochPreview>)>,
     policy_speed_mm_s: Option<u16>,
+    is_enforced: bool,
 }
 
 impl StateWriter {
@@ -84,7 +85,7 @@ impl StateWriter {
         }
     }
 
-    /// Writes changes after each change of epoch or speed, periodically, and when `shutdown` completes.
+    /// Writes changes after each change of epoch or policy, periodically, and when `shutdown` completes.
     /// Sets `is_epoch_stored` once the robot's bundle is durable.
     pub(super) async fn persist_state(
         mut self,
@@ -162,6 +163,10 @@ impl StateWriter {
     }
 
     fn write_changes(&mut self, current: Snapshot) -> Result<(), ConfigError> {
+        if current.is_enforced && !self.stored.is_enforced {
+            self.directory.write_pilot_end()?;
+            self.stored.is_enforced = true;
+        }
         if current.policy_speed_mm_s != self.stored.policy_speed_mm_s {
             self.directory
                 .write_policy_speed(current.policy_speed_mm_s)?;
@@ -204,6 +209,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
         site_map: agent.site_map.held.clone(),
         epoch_preview: agent.epoch_preview.held.clone(),
         policy_speed_mm_s: agent.policy_speed_mm_s,
+        is_enforced: agent.is_enforced,
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),
         grant_table: robot.get_grant_table().cloned(),

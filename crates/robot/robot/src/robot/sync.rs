@@ -328,6 +328,9 @@ impl Robot {
         let mut proofs = peers.collect_proofs(&mut context, gateway, scope);
         if scope == ProofScope::All {
             proofs.items.extend(self.reporter.take_unmatched_items());
+            proofs
+                .items
+                .extend(sync.report.map(|_| self.reporter.create_time_item(now)));
         }
         self.send_with_proofs(gateway, sync, proofs);
         if kind == SyncKind::Scheduled {

@@ -13,12 +13,13 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use qlease_clock::read_monotonic_time;
 use qlease_core::status::{
-    ConservativeReason, ReportedMode, ReportedStatus, SITE_STATUS_RESPONSE_SIZE_MAX,
-    SiteStatusRequest, SiteStatusResponse, SlowdownReason, SurroundingsReason, merge_reports,
+    ConservativeReason, LimitedTimeTotals, ReportedMode, ReportedStatus,
+    SITE_STATUS_RESPONSE_SIZE_MAX, SiteStatusRequest, SiteStatusResponse, SlowdownReason,
+    SurroundingsReason, merge_reports,
 };
 use qlease_core::{RobotId, codec};
 use qlease_monitoring::prometheus_client::collector::Collector;
-use qlease_monitoring::prometheus_client::encoding::DescriptorEncoder;
+use qlease_monitoring::prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use qlease_monitoring::prometheus_client::metrics::MetricType;
 use qlease_net::{Endpoint, Identity, Protocol, ServerKey, call_all_addresses};
 use tokio::time::{Instant, sleep};
@@ -46,6 +47,8 @@ pub(super) struct RobotMetrics {
     site_name: String,
     /// Empty until the gateway knows the site's grants.
     counts: Mutex<BTreeMap<Category, i64>>,
+    /// What robots have reported to this gateway alone.
+    limited_time: Mutex<LimitedTimeTotals>,
 }
 
 impl RobotMetrics {
@@ -53,6 +56,7 @@ impl RobotMetrics {
         Arc::new(Self {
             site_name: site_name.into(),
             counts: Mutex::default(),
+            limited_time: Mutex::default(),
         })
     }
 
@@ -89,6 +93,8 @@ impl RobotMetrics {
             merge_reports(&mut reports, answers.into_iter().flatten().flatten());
             let members = shared.catalog.read().site.list_robots();
             *self.counts.lock() = count_robots(&members, reports, is_complete);
+            let totals = shared.status_table.sessions.limited_time.lock().clone();
+            *self.limited_time.lock() = totals;
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -124,6 +130,30 @@ impl Collector for RobotMetrics {
                 ("has_grant", &category.has_grant.to_string()),
             ];
             family.encode_family(&labels)?.encode_gauge(count)?;
+        }
+        let mut family = encoder.encode_descriptor(
+            "qlease_gateway_robot_seconds",
+            "Robots' time by the reason for a speed limit, which is none at full speed. Add up a site's gateways.",
+            None,
+            MetricType::Counter,
+        )?;
+        for ((is_observe_only, cause), duration_ms) in &self.limited_time.lock().durations_ms {
+            let zone = cause
+                .and_then(|cause| cause.zone)
+                .map(|zone| zone.to_string());
+            let labels = [
+                ("site", self.site_name.as_str()),
+                ("observe_only", &is_observe_only.to_string()),
+                (
+                    "reason",
+                    cause.map_or("none", |cause| get_reason_label(cause.reason)),
+                ),
+                ("zone", &zone.unwrap_or_default()),
+            ];
+            let seconds = *duration_ms as f64 / 1000.0;
+            family
+                .encode_family(&labels)?
+                .encode_counter::<NoLabelSet, _, f64>(&seconds, None)?;
         }
         Ok(())
     }

@@ -10,7 +10,8 @@ use qlease_core::exposure::{ExposureQuery, ExposureResponse};
 use qlease_core::floor_plan::{PositionQuery, PositionResponse};
 use qlease_core::join::{JoinQuery, JoinRequestList};
 use qlease_core::status::{
-    REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest, SiteStatusResponse,
+    LimitedTimeQuery, REPORT_AGE_MAX, SITE_STATUS_REQUEST_SIZE_MAX, SiteStatusRequest,
+    SiteStatusResponse,
 };
 use qlease_core::{Digest, MonotonicTime, codec};
 use qlease_net::{Connection, ConnectionTasks, FrameReader, Listener, NetError, Protocol};
@@ -154,6 +155,15 @@ impl StatusServer {
             let permit = self.admit_operator(&key, Access::Confirmed).await?;
             return Ok((
                 codec::encode(&self.list_positions(permit.is_some())),
+                permit,
+            ));
+        }
+        if let Ok(LimitedTimeQuery::GetTotals) = codec::decode(&frame, SITE_STATUS_REQUEST_SIZE_MAX)
+        {
+            let permit = self.admit_operator(&key, Access::Known).await?;
+            let totals = &self.shared.status_table.sessions.limited_time;
+            return Ok((
+                codec::encode(&permit.is_some().then(|| totals.lock().clone())),
                 permit,
             ));
         }

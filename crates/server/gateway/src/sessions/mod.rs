@@ -67,6 +67,7 @@ const DELIVERY_COUNT_MAX: usize = 128;
 pub(crate) struct SessionTable {
     /// The destination of the datagrams without an [`AddressPair::local_ip`].
     pub(crate) listen_ip: Option<IpAddr>,
+    pub(crate) limited_time: Mutex<qlease_core::status::LimitedTimeTotals>,
     directory: DirectoryLock,
     paths: PathGrid,
     access_points: AccessPointTable,
@@ -83,6 +84,7 @@ impl SessionTable {
     pub(crate) fn new(identity_seed: [u8; 32]) -> Self {
         Self {
             listen_ip: None,
+            limited_time: Mutex::default(),
             directory: DirectoryLock::default(),
             paths: PathGrid::default(),
             access_points: AccessPointTable::default(),

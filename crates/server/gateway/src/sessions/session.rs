@@ -101,6 +101,8 @@ pub(super) struct Session {
     pub(super) ciphertext: Box<[u8; 768]>,
     /// The latest report, with its arrival time.
     pub(super) report: Option<(MonotonicTime, Report)>,
+    /// That of the last batch that the totals have.
+    pub(super) limited_time_sequence: Option<u8>,
     /// When the robot's last request for a lease was refused, with the version that it held.
     pub(super) last_refusal: Option<(MonotonicTime, SiteVersion)>,
     pub(super) replay_filter: ReplayFilter,
@@ -149,6 +151,7 @@ impl Session {
             public_key: Box::new(*public_key),
             ciphertext: Box::new(ciphertext),
             report: None,
+            limited_time_sequence: None,
             last_refusal: None,
             replay_filter: ReplayFilter::default(),
             forwarded_sets: ForwardedSetFilter::default(),

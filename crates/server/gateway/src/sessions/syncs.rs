@@ -76,6 +76,15 @@ impl SessionTable {
             directory.apply_logs(&context.catalog.site, &mut session);
         }
         session.report = sync.report.map(|report| (now, report)).or(session.report);
+        // A robot without a grant reports too, although its other items are ignored.
+        if let Some(SyncItem::LimitedTime(batch)) = sync
+            .items
+            .iter()
+            .find(|item| matches!(item, SyncItem::LimitedTime(_)))
+            && session.limited_time_sequence.replace(batch.sequence) != Some(batch.sequence)
+        {
+            self.limited_time.lock().add_batch(batch);
+        }
         if let Some(answer) = &lease_answer {
             let is_refused = matches!(answer, DeliveryItem::Refusal(_));
             session.last_refusal = is_refused.then_some((now, sync.site_version));
@@ -358,7 +367,7 @@ fn apply_item(
         SyncItem::LookUp(index) if site.find_grant(index).is_some() => {
             return session.mailbox.look_up_peer(now, index);
         }
-        SyncItem::LookUp(_) => return,
+        SyncItem::LookUp(_) | SyncItem::LimitedTime(_) => return,
         SyncItem::Table(request) => return session.mailbox.table_request = Some(request),
         SyncItem::Unmatched(position_mm) => {
             return session.unmatched.record_position(now, position_mm);
@@ -405,7 +414,7 @@ fn compute_cost(sync: &Sync) -> Duration {
         // Either robot may get the other's grant.
         SyncItem::Exchange { .. } => ITEM_COST + EXCHANGE_COST + GRANT_COST,
         SyncItem::LookUp(_) => ITEM_COST + GRANT_COST,
-        SyncItem::Unmatched(_) => ITEM_COST,
+        SyncItem::Unmatched(_) | SyncItem::LimitedTime(_) => ITEM_COST,
         SyncItem::Table(_) => TABLE_COST,
     });
     let set_cost = sync

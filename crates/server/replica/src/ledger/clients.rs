@@ -16,8 +16,8 @@ use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
 use super::gateways::{
-    Gateways, find_accessible_site, has_gateway_access, list_itineraries, list_report_readers,
-    read_move_document, sign_zone_table,
+    Gateways, has_gateway_access, list_itineraries, list_report_readers, read_move_document,
+    read_site_map, sign_zone_table,
 };
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
@@ -92,12 +92,7 @@ impl Clients {
                 let table = sign_zone_table(options, phase, &caller, site, zone_count_min);
                 Some(Response::ZoneTable(table))
             }
-            Request::GetSiteMap { site } => {
-                let site = find_accessible_site(scope.phase, &caller, site);
-                Some(Response::SiteMap(
-                    site.map(|site| site.get_settings().map.clone()),
-                ))
-            }
+            Request::GetSiteMap { site } => Some(read_site_map(scope.phase, &caller, site)),
             Request::GetItineraryHashes(ids) => Some(list_itineraries(scope.phase, &caller, &ids)),
             Request::GetMoveDocument(hash) => Some(read_move_document(scope.phase, &caller, &hash)),
             Request::GetSiteGatewayKeys => Some(match scope.phase.get_registry() {

@@ -65,6 +65,11 @@ pub(super) fn list_report_readers(
     readers.map(|(key, _)| *key).collect()
 }
 
+pub(super) fn read_site_map(phase: &Phase, caller: &Digest, site: SiteId) -> Response {
+    let site = find_accessible_site(phase, caller, site);
+    Response::SiteMap(site.map(|site| site.get_settings().map.clone()))
+}
+
 /// Finds `site`, if `caller` may read its feed.
 pub(super) fn find_accessible_site<'a>(
     phase: &'a Phase,

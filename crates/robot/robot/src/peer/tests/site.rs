@@ -353,7 +353,7 @@ impl Site {
                     }
                     self.forward_exchange(robot, peer, gateway, message);
                 }
-                SyncItem::Unmatched(_) | SyncItem::Table(_) => {}
+                SyncItem::Unmatched(_) | SyncItem::LimitedTime(_) | SyncItem::Table(_) => {}
                 SyncItem::LookUp(index) => {
                     _ = self.admit_item(robot, gateway, &PeerName::Index(index), true)
                 }
