@@ -22,6 +22,15 @@ fn generate_files(directory: &Path, text: &str) -> CommandOutput {
     run_qlease(directory, "config generate deployment.toml --out-dir fleet")
 }
 
+/// Each of `edits` is a text of `example`, its replacement, and the expected error.
+fn assert_edits_are_rejected(example: &str, edits: &[(&str, &str, &str)]) {
+    let directory = tempfile::tempdir().unwrap();
+    for (old, new, expected) in edits {
+        generate_files(directory.path(), &example.replace(old, new)).assert_failure(1, expected);
+        assert!(!directory.path().join("fleet").exists());
+    }
+}
+
 #[test]
 fn example_yields_every_configuration() {
     let directory = tempfile::tempdir().unwrap();
@@ -65,13 +74,9 @@ fn example_yields_every_configuration() {
 
 #[test]
 fn invalid_deployment_is_explained_and_writes_nothing() {
-    let directory = tempfile::tempdir().unwrap();
-    for (old, new, expected) in [
-        (
-            "format_version = 1",
-            "format_version = 2",
-            "unsupported format_version 2",
-        ),
+    #[rustfmt::skip]
+    let edits = [
+        ("format_version = 1", "format_version = 2", "unsupported format_version 2"),
         ("zones =", "zone =", "unknown field `zone`"),
         ("{ host = \"replica-6", "# ", "replicas has 6 entries"),
         ("replica-6", "Replica-5", "differ in failure_domain"),
@@ -79,16 +84,8 @@ fn invalid_deployment_is_explained_and_writes_nothing() {
         ("south-a.example", "south-a:7500", "without a port"),
         ("south-a.example", "../a", "host is \"../a\""),
         ("south-a.example\"", "a\", port = 65535", "is 65535"),
-        (
-            "south-a.example\"",
-            "replica-0.example\", port = 7401",
-            "port 7401 twice",
-        ),
-        (
-            "name = \"south",
-            "name = \"North",
-            "site \"North\" is listed twice",
-        ),
+        ("south-a.example\"", "replica-0.example\", port = 7401", "port 7401 twice"),
+        ("name = \"south", "name = \"North", "site \"North\" is listed twice"),
         ("\"aisle\"", "\"{{ aisle }}\"", "site north: zone"),
         ("threshold = 1", "threshold = 3", "approval_threshold is 3"),
         ("south-a.example", "0.0.0.0", "can reach"),
@@ -96,15 +93,9 @@ fn invalid_deployment_is_explained_and_writes_nothing() {
         ("south-a.example", "10.0.0.256", "can reach"),
         ("south-a.example", "fe80::1", "can reach"),
         ("south-a.example", "south..example", "can reach"),
-        (
-            "threshold = 1",
-            "threshold = 1\nlisten_ip = '10.0.0.1'",
-            "does not cover host",
-        ),
-    ] {
-        generate_files(directory.path(), &EXAMPLE.replace(old, new)).assert_failure(1, expected);
-        assert!(!directory.path().join("fleet").exists());
-    }
+        ("threshold = 1", "threshold = 1\nlisten_ip = '10.0.0.1'", "does not cover host"),
+    ];
+    assert_edits_are_rejected(EXAMPLE, &edits);
 }
 
 #[test]
@@ -191,46 +182,19 @@ fn added_cells_leave_the_files_of_the_existing_cluster_in_place() {
 
 #[test]
 fn invalid_cells_are_explained_and_write_nothing() {
-    let directory = tempfile::tempdir().unwrap();
-    for (old, new, expected) in [
-        (
-            "north-d",
-            "north-a",
-            "cell north: host north-a.example has 3 replicas, expected at most 2",
-        ),
-        (
-            "south-g",
-            "north-d",
-            "host north-d.example is in the cells north and south",
-        ),
-        (
-            "name = \"south",
-            "name = \"North",
-            "site north is in the cells north and south",
-        ),
+    #[rustfmt::skip]
+    let edits = [
+        ("north-d", "north-a", "cell north: host north-a.example has 3 replicas, expected at most 2"),
+        ("south-g", "north-d", "host north-d.example is in the cells north and south"),
+        ("name = \"south", "name = \"North", "site north is in the cells north and south"),
         ("cells.south", "cells.North", "is listed twice"),
         ("cells.south", "cells.default", "expected another name"),
         ("cells.south", "cells.\"../south\"", "invalid cell name"),
-        (
-            "backup.example",
-            "south-c.example",
-            "cell south: backup_host south-c.example also has",
-        ),
-        (
-            "{ host = \"north-d.example\" },",
-            "",
-            "cell north: replicas has 6 entries",
-        ),
-        (
-            "north-a.example\" }",
-            "north-a.example\", port = 7400 }",
-            "port 7400 twice",
-        ),
-    ] {
-        generate_files(directory.path(), &CELLS_EXAMPLE.replace(old, new))
-            .assert_failure(1, expected);
-        assert!(!directory.path().join("fleet").exists());
-    }
+        ("backup.example", "south-c.example", "cell south: backup_host south-c.example also has"),
+        ("{ host = \"north-d.example\" },", "", "cell north: replicas has 6 entries"),
+        ("north-a.example\" }", "north-a.example\", port = 7400 }", "port 7400 twice"),
+    ];
+    assert_edits_are_rejected(CELLS_EXAMPLE, &edits);
 }
 
 fn create_cluster_files(directory: &Path) {
