@@ -93,7 +93,7 @@ def list_linters() -> Iterator[Job]:
         ("virtual-robot", "npm --prefix testing/system/virtual_robot run lint", (NPM,)),
         (
             "ansible",
-            "cd deploy/ansible; ansible-lint --offline {deploy,recover,robot-clocks}.yml",
+            "cd deploy/ansible; ansible-lint --offline {deploy,recover,robot-clocks,split}.yml",
             (),
         ),
         ("deployment-files", ".ci/steps/deployment-files", (RELEASE, TOOLS)),
@@ -168,7 +168,7 @@ def list_installation_checks() -> Iterator[Job]:
     yield Job("installation/packages", ".ci/steps/installation", Kind.SHARED, needs)
     command = f".ci/check-robot-setup $QLEASE_PROGRAM {PACKAGE_DIRECTORY}/qlease-agent_latest.deb"
     yield Job("installation/robot", command, Kind.SHARED, (RELEASE, AGENT_PACKAGE))
-    for name in "playbook", "cell-playbooks":
+    for name in "playbook", "cell-playbooks", "split-playbook":
         command = f".ci/check-{name} {PACKAGE_DIRECTORY}/qlease_latest.deb"
         yield Job(name, command, Kind.EXCLUSIVE, (PACKAGE,), 4, needs_network=True)
     yield Job("portability/tests", ".ci/steps/portability test", Kind.COMPUTE, (ARM64,), 2)

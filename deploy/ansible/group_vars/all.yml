@@ -30,6 +30,13 @@ qlease_record: "{{ qlease_recorded[qlease_server.record] | default({}) }}"
 qlease_is_outdated: "{{ qlease_record.revision | default('') != qlease_revision }}"
 qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.qlease_package.checksum | default('')) != qlease_package.stat.checksum }}"
 
+qlease_cluster_line: "{{ lookup('file', qlease_directory + '/trust-bundle.toml').splitlines() | select('match', 'cluster = ') | first }}"
+# The configuration that covers all cells.
+qlease_fleet_directory: "{{ qlease_directory }}{{ '/../..' if qlease_robot_group is defined and qlease_operator_file_name == 'operator.toml' else '' }}"
+qlease_fleet_options: ["--config={{ qlease_fleet_directory }}/operator.toml", --output=json]
+qlease_move_options: "{{ ['--to-cell', qlease_cell, '--reason=deployment', '--yes'] + qlease_fleet_options }}"
+qlease_sites: "{{ groups.gateways | map('extract', hostvars, ['qlease_gateway', 'site']) | unique | list }}"
+
 qlease_backup_directory: /var/lib/qlease-backup/{{ qlease_cell }}
 
 qlease_lost_cluster: "{{ qlease_lost_clusters[qlease_cell] | default('') }}"
