@@ -34,6 +34,16 @@ Acknowledging only after an off-site copy would forbid revocation during a cut. 
   run of the playbook found that.
 - Recovery verifies the fetched parts with the control machine's trust bundle, not with the one beside them.
 
+## Splitting
+
+`split.yml` runs on the new cell's inventory alone. The gateways keep their hosts, addresses and keys, so the robots need no new address. While half
+of them serve each cell, every robot has a gateway before and after its move. Restarting all at once would have added the restart and the playbook's
+latency to the slowdown.
+
 ## Alerts
+
+Prometheus does not scrape `backup_host`, and an exporter there would be another service. Counting a replica's exports would count a backup that a full
+disk then refuses. So the job's last step reports to the replicas, and three must see the count increase.
+
 
 The replica alerts summed over all targets, so two cells with four replicas each looked healthy. They now group by `cell`.

@@ -186,6 +186,24 @@ tests:
           - { labels: '{alertname="QleaseReplicaMisbehaviour"}', value: 1 }
           - { labels: '{alertname="QleaseRevocationOverdue"}', value: 1 }
 
+  - name: backups stop in a, although two replicas deny it, continue in b despite a restart, and never start in c
+    interval: 1m
+    input_series:
+      - { series: 'qlease_replica_backups_total{cell="a", instance="0"}', values: 0+6x30 }
+      - { series: 'qlease_replica_backups_total{cell="a", instance="1"}', values: 0+6x30 }
+      - { series: 'qlease_replica_backups_total{cell="a", instance="2"}', values: 0+6x5 0x25 }
+      - { series: 'qlease_replica_backups_total{cell="b", instance="3"}', values: 0+6x30 }
+      - { series: 'qlease_replica_backups_total{cell="b", instance="4"}', values: 0+6x30 }
+      - { series: 'qlease_replica_backups_total{cell="b", instance="5"}', values: 0+6x5 0+6x25 }
+      - { series: 'qlease_replica_backups_total{cell="c", instance="6"}', values: 0x30 }
+    promql_expr_test:
+      - expr: &stale_backups count by (cell) (ALERTS{alertname="QleaseBackupStale", alertstate="firing"})
+        eval_time: 17m
+      - expr: *stale_backups
+        eval_time: 21m
+        exp_samples:
+          - { labels: '{cell="a"}', value: 1 }
+
   - name: no replica is scraped and one gateway is down, then the certificate of the other expires
     interval: 1m
     input_series:

@@ -81,6 +81,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: At least three replicas have seen this replica violate the protocol.
+      # This needs an earlier report, because a cluster may be backed up by other means.
+      - alert: QleaseBackupStale
+        expr: >-
+          count by (cell) (max_over_time(qlease_replica_backups_total[7d]) > 0) >= 3
+          unless count by (cell) (increase(qlease_replica_backups_total[10m]) > 0) >= 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No backup has been stored for 15 minutes, so the loss of this cluster would lose the later decisions.
       # An outdated replica reports the valid blocks that it cannot decode.
       - alert: QleaseUnconfirmedMisbehaviour
         expr: >-

@@ -165,6 +165,8 @@ def test_backup_job_starts_a_new_backup_after_a_pruning(cluster: Cluster) -> Non
         return directory
 
     directory = run_job()
+    counts = [replica.read_metric("qlease_replica_backups_total") for replica in cluster.replicas]
+    assert counts.count(1) >= 5, counts
     cluster.import_robots(["amr-1"])
     run_job()
     archive_and_prune(cluster, "archive")

@@ -12,6 +12,7 @@ mod offline;
 mod pruning;
 mod reader;
 mod replay;
+mod report;
 mod restore;
 mod search;
 mod state_export;

@@ -96,6 +96,8 @@ pub enum Request {
         /// The first second since 1970.
         first_second: u64,
     },
+    /// The response is `BackupReported`. It says that the caller has stored a current backup.
+    ReportBackup,
 }
 
 /// A message from a replica.
@@ -171,6 +173,8 @@ pub enum Response {
     Pruned(u64),
     /// The requests that this replica has refused.
     Refusals(crate::RefusalPage),
+    /// The replica has counted a backup.
+    BackupReported,
 }
 
 /// One replica's unverified measurement of its file system.

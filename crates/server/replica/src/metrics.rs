@@ -56,6 +56,7 @@ define_metrics! {
     limit_refusals: Family<Labels, Gauge> = "Entries that an operator's hourly limit has refused, until an hour after the last",
     decisions: Counter = "Decisions applied",
     refused_requests: Counter = "Requests of unknown or removed keys, and those that are invalid or exceed a role",
+    backups: Counter = "Backups that `qlease backup report` has announced",
     receipts: Counter = "Receipts signed",
     attestation_signatures: Counter = "Attestations signed, without chain extensions",
     time_signatures: Counter = "Time requests answered",

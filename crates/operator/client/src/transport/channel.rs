@@ -239,6 +239,7 @@ fn describe_response(response: &Response) -> String {
         | Response::OperatorKeys(_)
         | Response::SiteGatewayKeys(_)
         | Response::DiskUsage(_)
+        | Response::BackupReported
         | Response::Refusals(_)
         | Response::ZoneTable(_)
         | Response::SiteMap(_)

@@ -248,6 +248,7 @@ impl ClusterState {
                 }
             }
             (_, Request::GetRefusals { .. }) => Response::Refusals(RefusalPage::default()),
+            (_, Request::ReportBackup) => Response::BackupReported,
             (_, Request::GetDiskUsage) => Response::DiskUsage(None),
             (_, Request::GetSubscriptions) => unreachable!("no test of the mock lists gateways"),
             (

@@ -35,6 +35,8 @@ pub enum BackupCommand {
     Verify(ArchiveArguments),
     /// List the decisions of a backup that this restored cluster lacks
     Diff(DifferenceArguments),
+    /// Tell the replicas that a current backup is stored; an alert fires when such reports stop
+    Report,
 }
 
 pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> anyhow::Result<()> {
@@ -55,6 +57,13 @@ pub async fn run_command(command: BackupCommand, session: &SessionArguments) -> 
         }
         BackupCommand::Verify(arguments) => {
             print_archive(&arguments.read_archive(session)?, session.output)
+        }
+        BackupCommand::Report => {
+            let session = session.connect_fleet()?.get_only_cell()?;
+            session.client.report_backup().await?;
+            (session.output)
+                .print_outcome(&serde_json::json!({}), || "Reported the backup.".into());
+            Ok(())
         }
         BackupCommand::Diff(arguments) => arguments.print_difference(session).await,
     }

@@ -149,9 +149,8 @@ impl Clients {
                     (self.refusals).create_page(first_second, scope.context.read_second(now));
                 Some(Response::Refusals(page))
             }
-            Request::GetDiskUsage => {
-                Some(Response::DiskUsage(scope.context.metrics.get_disk_usage()))
-            }
+            Request::ReportBackup => Some(scope.count_backup()),
+            Request::GetDiskUsage => Some(scope.get_disk_usage()),
             Request::GetStatePage { sequence, index } => Some(match scope.phase.get_registry() {
                 Some(registry) => (self.state_exports).create_response(
                     scope.context,
@@ -226,6 +225,15 @@ impl Clients {
 }
 
 impl RequestScope<'_> {
+    fn count_backup(&self) -> Response {
+        self.context.metrics.backups.inc();
+        Response::BackupReported
+    }
+
+    fn get_disk_usage(&self) -> Response {
+        Response::DiskUsage(self.context.metrics.get_disk_usage())
+    }
+
     fn submit_decision(
         &mut self,
         now: MonotonicTime,
