@@ -29,6 +29,13 @@ known and did not block it. And while a cell was silent, the answering ones repo
 that at its second seed. The console's burst test found a third: a plan kept the clients with the preview's 2 s timeout, so a verified
 revocation ignored `--timeout`.
 
+## Selectors for a silent cell
+
+Only that cell can resolve a selector, so no decision can be signed. A decision with a selector would have put label matching into the replicas, and
+the last known robots would miss the newer ones. Instead the request is saved, with the last sequence that the key has seen there. When the cell answers,
+it becomes an ordinary saved change with that baseline, so a robot that was reinstated on site needs a confirmation. A retirement cannot be
+undone, and is never saved without its preview.
+
 ## Limits
 
 - `--site` takes a silent cell not to have the site, unless the configuration lists its gateways there. `site create` refuses a name that

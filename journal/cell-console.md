@@ -40,5 +40,4 @@ omits the robots' reports, which the console polls for every site. The search by
 ## Limits
 
 - A cell whose trust bundle is missing at the start stays unusable until a restart.
-- A removal by a selector is not saved for a cell that does not answer.
-- The console does not finish an interrupted move between cells. `qlease decision resend` does.
+- It only reports another key's move that was interrupted before its `Depart`, because [that step needs consent](bugs/resend-finishes-foreign-move.md).

@@ -8,7 +8,7 @@ trusted in both cells for the length of a lease. Cells never contact each other,
 ## Design
 
 `Receive`, `Depart` and `Activate` (R14), and `CancelTransfer` for a move that a concurrent change has made impossible. Only the first is
-planned. The others follow from the two cells' records, so the client saves only a marker that names the target.
+planned. The others follow from the two cells' records, so the client saves only a marker that names the moves.
 
 | Question | Options | Choice |
 |---|---|---|
@@ -29,9 +29,12 @@ The model refuted the first design: a duplicate moved into the cell that the oth
 for that one. A departed record now accepts only the same robot, which is known by its key at its first move.
 The client's tests plan and send a revocation at every pair of steps, with the move then continued or killed.
 
-## Not built
+`test_cell_move_faults.py` kills the client, either cell or all three at each step on real processes, and `qlease-dst --cells` adds random faults.
 
-- **The robot's own switch.** An agent accepts another cluster only from `join`. It would need cells that register each other's bundles, a
-  certificate of the move by five source replicas, and gateways of both cells that serve it.
-- **Splitting a cluster.** It needs that switch, and a site of one name in two cells.
-- The deterministic simulation has one cluster, and so no moves.
+## Recovery
+
+A restored cell can lack its half of a move, and the other cell still has the other half. `cell reconcile` compares the two, by the versions that each move
+names. A lost departure is repeated. A lost arrival is repeated as revoked, because its later revocations are lost too. Refusing every reinstatement until all
+cells answer was rejected: a cut WAN would then prolong the outage.
+
+[The robot's switch](cell-switch.md) is a separate design.

@@ -116,6 +116,17 @@
       delegate_to: localhost
       run_once: true
 
+    # Another cell may be lost too, which must not keep this one's robots slow.
+    - name: Repeat the moves between cells that the backup lacks
+      ansible.builtin.command:
+        argv: "{{ ['qlease', 'cell', 'reconcile', '--cell', qlease_cell, '--reason=recovery', '--yes'] + qlease_fleet_options }}"
+      register: qlease_reconciliation
+      changed_when: qlease_reconciliation.rc == 0 and qlease_reconciliation.stdout | from_json != []
+      failed_when: false
+      delegate_to: localhost
+      run_once: true
+      when: qlease_robot_group is defined
+
     - name: Record the check's success
       ansible.builtin.import_tasks: tasks/record_guard.yml
 
@@ -130,6 +141,8 @@
   gather_facts: false
   vars:
     qlease_destination: "{{ qlease_agent_bundle_file | default('/etc/qlease/trust-bundle.toml') }}"
+    # After a move between cells, this names the robot's cluster.
+    qlease_move_file: "{{ qlease_agent_state_directory | default('/var/lib/qlease-agent') }}/current-cell.toml"
   tasks:
     - name: Compare the trust bundles
       ansible.builtin.import_tasks: tasks/compare_trust_bundles.yml
@@ -140,8 +153,9 @@
         dest: "{{ qlease_destination }}"
         mode: "644"
         validate: >-
-          sh -c 'grep -qxF -e "$2" -e "$(grep "^cluster =" "$0")" "$1" || { echo "$1 is missing or belongs to another cluster" >&2; exit 1; }'
-          %s {{ qlease_destination | quote }} {{ qlease_lost_cluster_line | quote }}
+          sh -c 'file=$1; ! grep -qsxF "installed_$(grep -s "^cluster =" "$1")" "$3" || file=$3;
+          grep -qxF -e "$2" -e "$(grep "^cluster =" "$0")" "$file" || { echo "$file is missing or belongs to another cluster" >&2; exit 1; }'
+          %s {{ qlease_destination | quote }} {{ qlease_lost_cluster_line | quote }} {{ qlease_move_file | quote }}
       when: not qlease_has_newer_bundle | bool
 
 - name: Report the result
@@ -159,6 +173,9 @@
           {% if qlease_selection.keeps_active_robots %}Its active robots are active.
           {% else %}Its active robots are revoked until confirmed. Review {{ qlease_unconfirmed_file }},
           and pass it to `qlease robot reinstate --ids-from`.{% endif %}
+          {% if qlease_reconciliation.rc | default(0) != 0 %}Before you reinstate a robot, run `qlease cell reconcile --cell {{ qlease_cell }}`,
+          which has failed: {{ qlease_reconciliation.stderr }}{% endif %}
+          {% if qlease_robot_group is defined %}Run `qlease cell register`.{% endif %}
           Check the operators and gateway keys, because any that was removed after the backup is valid again.
           {% if not groups.robots | default([]) %}The inventory has no group `robots`, so copy the new trust-bundle.toml to each robot.{% endif %}
       run_once: true

@@ -24,7 +24,7 @@ mechanism or the release that had it is gone.
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (393)
+## Fixed (394)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -284,6 +284,7 @@ mechanism or the release that had it is gone.
 - [A rolling upgrade of the replicas ends every lease](replica-upgrade-ends-leases.md)
 - [Fixed timeouts hide a large site's reports on a slow uplink](reports-time-out-on-slow-uplink.md)
 - [The manual contradicted itself on exit codes without a quorum](resend-exit-codes-contradict.md)
+- [A resend finishes a move that another key has started](resend-finishes-foreign-move.md)
 - [A resend forgot `--block-unknown` and the IDs that were left out](resend-forgets-options.md)
 - [`decision resend` ignored revocations from before a recovery](resend-hides-revocations-after-recovery.md)
 - [The resend loop ends with 0 although a revocation was rejected](resend-loop-loses-rejection.md)

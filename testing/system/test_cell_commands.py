@@ -142,16 +142,43 @@ def test_unknown_ids_and_selectors_wait_for_a_cut_cell(fleet: Cells) -> None:
     assert get_exit_code(fleet, f"robot revoke --search=-2 {SHORT_CHANGE}") == 5
     assert list_revoked_ids(north) == ["n-2"]
     south.restore_wan()
-    result = fleet.run_qlease("decision resend", check=False)
-    assert result.returncode == 3 and "--search=-2" in result.stderr
-    assert (list_revoked_ids(north), list_revoked_ids(south)) == (["n-2", "x-1"], ["s-1", "x-1"])
-    assert get_exit_code(fleet, "decision resend") == 0
+    fleet.run_qlease("decision resend")
+    assert list_revoked_ids(north) == ["n-2", "x-1"]
+    assert list_revoked_ids(south) == ["s-1", "s-2", "x-1"]
+    assert fleet.read_json("decision pending") == []
 
     south.trust_bundle_file.rename("bundle.toml")
     result = fleet.submit_change("robot revoke n-3", check=False)
     assert result.returncode == 5 and "cell south is missing" in result.stderr
     assert "n-3" in list_revoked_ids(north)
     assert get_exit_code(fleet, "decision resend") == 3
+
+
+def test_saved_selector_asks_about_newer_trust_and_can_be_discarded(fleet: Cells) -> None:
+    south = fleet["south"]
+    fleet.run_qlease("robot list")
+    south.cut_wan()
+    removal = f"robot remove-zones --from-zone dock --search s-1 {SHORT_CHANGE}"
+    assert get_exit_code(fleet, removal) == 5
+    (saved,) = fleet.read_json("decision pending")
+    assert (saved["cell"], saved["selector"]["search"]) == ("south", "s-1")
+    assert get_exit_code(fleet, "cell remove south") == 3
+    fleet.run_qlease("decision discard", saved["digest"])
+
+    revocation = "robot revoke --site south --reason theft --timeout 2"
+    assert get_exit_code(fleet, revocation) == 2 and fleet.read_json("decision pending") == []
+    assert get_exit_code(fleet, f"{revocation} --yes") == 5
+    assert get_exit_code(fleet, "decision resend --timeout 2") == 4
+    south.submit_change("robot revoke s-2")
+    south.submit_change("robot reinstate s-2")
+    south.restore_wan()
+    # A later read must not make the reinstatement look older than the request.
+    fleet.run_qlease("robot list")
+    assert get_exit_code(fleet, "decision resend") == 3
+    assert list_revoked_ids(fleet) == ["s-1", "s-3"]
+    fleet.run_qlease("decision resend --yes")
+    assert list_revoked_ids(fleet) == ["s-1", "s-2", "s-3"]
+    assert fleet.read_json("decision pending") == []
 
 
 def test_enrolment_checks_every_cell_and_doctor_reports_a_duplicate(fleet: Cells) -> None:

@@ -176,15 +176,17 @@ def test_no_response_hides_a_cut_cell(sandbox: Sandbox) -> None:
     assert submit_preview(console, by_id)[0] in (503, 504)
     status, operation = submit_preview(console, preview_change(console, search="-2"))
     assert (status, operation["state"]) == (409, "incomplete")
-    assert list_missing_cells(operation["report"]) == [("south", False)]
+    assert list_missing_cells(operation["report"]) == [("south", True)]
     assert list_revoked_ids(north) == ["n-1", "n-2"]
+    wait_until(lambda: read_api(console, "/overview")["pending_errors"], "an alert names it")
     lift = preview_change(console, "reinstate", ids=["n-2"], site="north")
     assert submit_preview(console, lift)[0] == 200
 
     south.restore_wan()
     wait_until(lambda: submit_preview(console, by_id)[0] == 200, "south has no such robot")
-    assert list_revoked_ids(cells) == ["n-1", "s-3"]
-    expected_targets = [("north", "n-1"), ("north", "n-2"), ("north", "n-2"), ("south", "s-3")]
+    wait_until(lambda: list_revoked_ids(cells) == ["n-1", "s-2", "s-3"], "the selector applies")
+    expected_targets = [("north", "n-1"), ("north", "n-2"), ("north", "n-2")]
+    expected_targets += [("south", "s-2"), ("south", "s-3")]
     for stream in events, read_events(console, f"?after={first_event_id}"):
         targets: list[tuple[str, str]] = []
         while ("south", "s-3") not in targets or len(targets) < len(expected_targets):
@@ -343,3 +345,18 @@ def test_shared_console_starts_without_a_cell_and_never_adds_trust(sandbox: Sand
     terms = {"site": "south", "zones": ["dock"], "count": 1, "lifetime_s": 60}
     assert call_api("/join-tokens", terms)[0] == 403
     assert list_revoked_ids(cells) == ["n-1", "s-1"]
+
+
+def test_console_finishes_a_move_whose_client_was_killed(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    mover = add_operator(cells, "mover", "--role administrator")
+    console = Console(cells)
+    move = mover.start_change("robot move n-1 --to-site south --to-zone dock")
+    wait_until(lambda: cells["north"].get_robot_statuses()["n-1"] == "departed", "n-1 has left")
+    move.kill_process()
+    cells["north"].cut_wan()
+    wait_until(lambda: read_api(console, "/overview")["unfinished_moves"], "an alert names it", 90)
+    assert cells["south"].get_robot_statuses()["n-1"] == "incoming"
+    cells["north"].restore_wan()
+    wait_until(lambda: cells["south"].get_robot_statuses()["n-1"] == "active", "n-1 arrives", 90)
+    wait_until(lambda: not read_api(console, "/overview")["unfinished_moves"], "the alert ends")

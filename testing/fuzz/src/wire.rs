@@ -61,6 +61,7 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
             qlease_client::Proposal::decode(&proposal.encode()) == Ok(proposal)
         })
         | qlease_client::OperatorRemoval::decode(input).is_ok()
+        | qlease_client::DeferredRemoval::decode(input).is_ok()
         | check_round_trip::<SiteStatusRequest>(input)
         | check_round_trip::<SiteStatusResponse>(input)
         | check_round_trip::<ExposureQuery>(input)

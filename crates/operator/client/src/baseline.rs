@@ -17,6 +17,9 @@ pub struct Baseline {
     /// The previewed versions, which release 0.4.0 saved in place of a current sequence.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     versions: BTreeMap<RobotId, u64>,
+    /// Whether `known_sequence` is that of an earlier request, which the signature must not advance.
+    #[serde(skip)]
+    pub(crate) is_deferred: bool,
 }
 
 impl Baseline {
@@ -25,6 +28,15 @@ impl Baseline {
         Self {
             known_sequence,
             is_current: true,
+            ..Self::default()
+        }
+    }
+
+    /// Creates the baseline of a removal that was requested when the operator knew `known_sequence`.
+    pub(crate) fn from_deferral(known_sequence: u64) -> Self {
+        Self {
+            known_sequence,
+            is_deferred: true,
             ..Self::default()
         }
     }

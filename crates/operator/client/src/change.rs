@@ -65,7 +65,7 @@ impl Client {
         };
         if let Some(store) = &self.pending_store {
             let baseline = &mut change.plan.baseline;
-            if !baseline.is_current {
+            if !baseline.is_current && !baseline.is_deferred {
                 baseline.known_sequence =
                     store.read_known_sequence(self.get_trust_bundle().cluster);
             }

@@ -140,6 +140,10 @@ pub enum InputError {
     PastEnd { end: String, now: String },
     #[error("{}", qlease_registry::EntryError::TooManyZoneEnds)]
     TooManyZoneEnds,
+    #[error(
+        "a robot has arrived since the backup, and the cell has several sites; name one with --site"
+    )]
+    UnknownArrivalSite,
     #[error("site {0:?} does not exist")]
     UnknownSite(String),
     #[error("zone {zone:?} does not exist in site {site:?}")]

@@ -4,6 +4,7 @@
 //! either covers every selected cell, or names each one that it does not cover.
 
 mod change;
+mod deferred_removal;
 mod duplicates;
 mod import;
 mod itinerary;
@@ -12,6 +13,7 @@ mod plan;
 mod proposal;
 mod reader;
 mod reads;
+mod reconciliation;
 mod registration;
 mod site_move;
 mod transfer;
@@ -30,6 +32,7 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::change::FleetChange;
+pub use self::deferred_removal::{DeferralError, DeferredRemoval};
 pub use self::duplicates::Duplicate;
 pub use self::import::FleetImport;
 pub use self::operator_removal::{OperatorRemoval, RemovalError};
@@ -38,8 +41,10 @@ pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
 pub(crate) use self::reads::merge_robots;
+pub use self::reconciliation::LostMove;
 pub use self::registration::Registration;
 pub use self::site_move::{SiteMove, SitePreparation};
+pub use self::transfer::MoveScope;
 use crate::{Client, ClientError, ClientOptions, InputError, TimeoutDetails};
 
 /// How long the other cells have to answer, once one has answered the question. With it, a cut WAN

@@ -73,9 +73,9 @@ pub use explain::{Explanation, Finding, HistoryEvent};
 pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use fleet::{
-    CellFailure, CellResults, Duplicate, Fleet, FleetChange, FleetImport, FleetPlan, InCell,
-    MissingCell, OperatorRemoval, Proposal, Registration, RemovalError, RobotLocation, SiteMove,
-    SitePreparation, add_cell_prefix,
+    CellFailure, CellResults, DeferralError, DeferredRemoval, Duplicate, Fleet, FleetChange,
+    FleetImport, FleetPlan, InCell, LostMove, MissingCell, MoveScope, OperatorRemoval, Proposal,
+    Registration, RemovalError, RobotLocation, SiteMove, SitePreparation, add_cell_prefix,
 };
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};

@@ -179,6 +179,7 @@ function createPendingAlerts(overview) {
     ...overview.pending_operator_removals.map((error) =>
       createAlert("error", `This console keeps sending an operator's removal: ${error}`),
     ),
+    ...overview.unfinished_moves.map((error) => createAlert("warning", `A move is not finished: ${error}`)),
     ...errors.map((error) => createAlert("error", `A kept revocation cannot be sent: ${error}`)),
   ];
 }

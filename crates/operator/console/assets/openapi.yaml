@@ -622,7 +622,7 @@ components:
     Overview:
       type: object
       description: With several cells, health is that of the weakest, read_error and sites_time_ms are the worst, a permission holds in some cell, and disks has only the low ones.
-      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, alerts, cloned_robots, disks, cells, duplicate_count, duplicates, pending_operator_removals]
+      required: [time_ms, age_ms, signer, can_add_trust, can_remove_trust, is_key_refused, decision_count, health, read_error, sites_time_ms, sites, pending_operations, pending_errors, unread_operations, feed_warnings, alerts, cloned_robots, disks, cells, duplicate_count, duplicates, unfinished_moves, pending_operator_removals]
       properties:
         cells: { type: array, items: { $ref: "#/components/schemas/Cell" } }
         duplicate_count: { type: integer }
@@ -633,6 +633,7 @@ components:
             type: object
             required: [kind, value, robots, description]
             properties: { kind: { enum: [id, key] }, value: { type: string }, robots: { type: array, items: { $ref: "#/components/schemas/Robot" } }, description: { type: string } }
+        unfinished_moves: { $ref: "#/components/schemas/Names", description: The moves between cells that have stalled }
         pending_operator_removals: { $ref: "#/components/schemas/Names", description: The saved removals of operators that a cell has not acknowledged }
         time_ms: { type: integer, description: Unix time of the poll }
         decision_count: { type: integer, description: The audit log has at least this many decisions }

@@ -82,7 +82,7 @@ function describeMissingCells(cells) {
   const listLinks = (isMatch) => cells.filter(isMatch).map(({ cell }) => createCellLink(cell));
   return [
     ...createCellWarnings(
-      "These cells did not answer, and may have robots with these IDs. The revocation will be saved and sent when they return",
+      "These cells did not answer, and may have robots that match. The change will be saved and sent when they return",
       listLinks((cell) => cell.is_saved),
     ),
     ...createCellWarnings(

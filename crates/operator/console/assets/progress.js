@@ -162,9 +162,11 @@ function describeLift({ reinstated_count: reinstatedCount, still_revoked: leftRo
  * @param {Schemas["Report"]} report
  */
 function describeFailure({ state, is_resending: isResending }, report) {
-  const nextStep = isResending
-    ? "This console sends it again until it is acknowledged."
-    : "Make the change again later.";
+  const isSaved = state === "incomplete" && report.missing_cells?.every((cell) => cell.is_saved);
+  const nextStep =
+    isResending || isSaved
+      ? "This console sends it again until it is acknowledged."
+      : "Make the change again later.";
   const applied =
     report.applied_count > 0
       ? ` ${report.applied_count} ${report.applied_count === 1 ? "entry is" : "entries are"} applied.`

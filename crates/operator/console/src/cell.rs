@@ -27,6 +27,10 @@ pub(crate) struct Cell {
     pub(crate) disks: watch::Receiver<Vec<DiskForecast>>,
     pub(crate) feed_warnings: watch::Receiver<Vec<String>>,
     pub(crate) alerts: watch::Receiver<Vec<String>>,
+    /// The deferred removals that wait for this cell.
+    pub(crate) removal_alerts: watch::Sender<Vec<String>>,
+    /// The moves into this cell that have stalled.
+    pub(crate) move_alert: watch::Sender<Option<String>>,
     pub(crate) positions: PositionCache,
     refresh_request: Arc<Notify>,
     /// The last past state that was read, for the further pages of its listing.
@@ -65,6 +69,8 @@ impl Cell {
             disks,
             feed_warnings,
             alerts,
+            removal_alerts: watch::Sender::default(),
+            move_alert: watch::Sender::default(),
             positions: PositionCache::default(),
             refresh_request,
             past_registry: Mutex::default(),

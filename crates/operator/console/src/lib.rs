@@ -21,6 +21,7 @@ mod report_tracker;
 mod robot_table;
 mod server;
 mod sessions;
+mod unfinished;
 
 pub use access::AccessToken;
 pub use error::ConsoleError;

@@ -19,6 +19,7 @@ use crate::duplicates::watch_duplicates;
 use crate::operation::{OperationTable, resend_kept_changes};
 use crate::proxy::require_person;
 use crate::sessions::SessionTable;
+use crate::unfinished::{finish_moves, resolve_deferred_removals};
 use crate::{AccessToken, ConsoleError, LocalAddress, ProxyOptions};
 
 /// A running console. Dropping it stops it.
@@ -86,6 +87,12 @@ impl Console {
         let (duplicate_sender, duplicates) = watch::channel(Arc::default());
         if cells.len() > 1 {
             tasks.spawn(watch_duplicates(cells.clone(), duplicate_sender));
+            for cell in &cells {
+                let removals = resolve_deferred_removals(fleet.clone(), cell.clone());
+                tasks.spawn(async { match removals.await {} });
+                let moves = finish_moves(cell.clone(), proxy.is_some());
+                tasks.spawn(async { match moves.await {} });
+            }
         }
         let state = Arc::new(ApiState {
             fleet,

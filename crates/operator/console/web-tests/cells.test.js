@@ -137,7 +137,7 @@ test("a revocation applies in the cell that answers, and reaches the other at it
   await waitForText("may have another robot with this ID: south");
 
   await previewRevocation({ "Robot IDs": "north-0001 south-0001" });
-  await waitForText("The revocation will be saved and sent when they return: south");
+  await waitForText("The change will be saved and sent when they return: south");
   await saveScreenshot("cells-preview");
   await confirmPreview("Revoke 2 robots");
   await waitForRow(/^north acknowledged/);
@@ -153,7 +153,7 @@ test("a revocation applies in the cell that answers, and reaches the other at it
   await waitForNoBanner("keeps sending");
 });
 
-test("a console starts while a cell hangs, and a selector says that it has missed that cell", async (context) => {
+test("a console starts while a cell hangs, and saves a selector for that cell", async (context) => {
   context.after(() => signalSouth("SIGCONT"));
   signalSouth("SIGSTOP");
   await page.goto((await cluster.startConsole()).url);
@@ -162,15 +162,17 @@ test("a console starts while a cell hangs, and a selector says that it has misse
   await clickLink("Revoke or admit");
   await page.getByLabel("ID contains").fill("-0002");
   await clickButton("Preview");
-  await waitForText("nothing will be sent to them: south");
+  await waitForText("The change will be saved and sent when they return: south");
   await confirmPreview("Revoke 1 robot");
-  await waitForText(/Not acknowledged by cell south.*Make the change again later/);
+  await waitForText(/Not acknowledged by cell south.*This console sends it again/);
   await waitForText("effective where applied");
   assert.equal(await page.getByText("No robot trusts").count(), 0);
   signalSouth("SIGCONT");
   await waitForNoBanner("reaches no quorum");
   assert.deepEqual(listRevokedIds("north"), ["north-0001", "north-0002"]);
-  assert.deepEqual(listRevokedIds("south"), ["south-0001"]);
+  await waitForNoBanner("A kept revocation");
+  while (listRevokedIds("south").length < 2) await page.waitForTimeout(200);
+  assert.deepEqual(listRevokedIds("south"), ["south-0001", "south-0002"]);
 });
 
 test("an ID in two cells raises an alert, and a preview shows both robots", async () => {

@@ -85,6 +85,17 @@ pub(super) enum AttemptResult {
 }
 
 impl SignedChange {
+    /// Makes the first attempt behave as a resend. Fails if the change has no file.
+    pub(crate) fn into_saved(self) -> Result<Self, String> {
+        match self.storage_error {
+            Some(error) => Err(error),
+            None => Ok(Self {
+                is_repeated: true,
+                ..self
+            }),
+        }
+    }
+
     /// Computes the digest of each decision.
     pub fn compute_digests(&self) -> Vec<DecisionDigest> {
         Vec::from_iter(self.decisions.iter().map(SignedDecision::compute_digest))

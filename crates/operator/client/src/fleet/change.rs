@@ -10,6 +10,7 @@ use qlease_core::WallTime;
 use qlease_registry::{DecisionDigest, RobotAction, SignedDecision, split_reason};
 
 use super::plan::remove_repeats;
+use super::transfer::Transfers;
 use super::{Fleet, FleetPlan, MissingCell, add_cell_prefix};
 use crate::pending::remove_record;
 use crate::submit::allocate_creation_time;
@@ -42,12 +43,7 @@ impl Fleet {
         self.sign_change_at(plan, reason, allocate_creation_time())
     }
 
-    fn sign_change_at(
-        &self,
-        mut plan: FleetPlan,
-        reason: &str,
-        created_at: WallTime,
-    ) -> FleetChange {
+    fn sign_change_at(&self, plan: FleetPlan, reason: &str, created_at: WallTime) -> FleetChange {
         let sign_part = |(cell, plan): (Client, _)| {
             let cell = cell.with_person(self.cells[0].person.clone());
             let change = cell.sign_change_at(plan, reason, created_at);
@@ -62,10 +58,27 @@ impl Fleet {
                 .map(|thread| thread.join());
             Vec::from_iter(results.map(|result| result.expect("signing does not panic")))
         });
-        plan.missing_cells.retain(|cell| !cell.is_saved);
+        let mut omitted_cells = Vec::new();
+        for mut missing in plan.missing_cells {
+            let removals = &plan.deferred_removals;
+            match removals
+                .iter()
+                .find(|(cell, _)| cell.has_name(&missing.cell))
+            {
+                Some((cell, removal)) => {
+                    let cell = cell.with_person(self.cells[0].person.clone());
+                    if let Err(error) = removal.clone().save(&cell, reason, created_at) {
+                        (missing.is_saved, missing.error) = (false, error);
+                    }
+                }
+                None if missing.is_saved => continue,
+                None => {}
+            }
+            omitted_cells.push(missing);
+        }
         FleetChange {
             parts,
-            omitted_cells: plan.missing_cells,
+            omitted_cells,
             keeps_failure: false,
             fleet: (!self.has_one_cell()).then(|| self.select_all_cells()),
             follows_moves: true,
@@ -74,16 +87,18 @@ impl Fleet {
 
     /// Does [`Client::load_pending_changes`], and gives each change to its cell, selected or not.
     pub fn load_pending_changes(&self) -> Vec<Result<FleetChange, ConfigError>> {
-        let assign_cell = |change: SignedChange| {
-            let cell = self.find_cluster(change.decisions[0].decision.cluster_id);
-            FleetChange {
-                parts: vec![(cell.unwrap_or(&self.cells[0]).clone(), change)],
-                fleet: (!self.has_one_cell()).then(|| self.select_all_cells()),
-                ..FleetChange::default()
-            }
-        };
         let results = self.cells[0].load_pending_changes().into_iter();
-        results.map(|result| result.map(assign_cell)).collect()
+        Vec::from_iter(results.map(|result| result.map(|change| self.assign_cell(change))))
+    }
+
+    /// Gives a saved `change` to its cell.
+    pub(super) fn assign_cell(&self, change: SignedChange) -> FleetChange {
+        let cell = self.find_cluster(change.decisions[0].decision.cluster_id);
+        FleetChange {
+            parts: vec![(cell.unwrap_or(&self.cells[0]).clone(), change)],
+            fleet: (!self.has_one_cell()).then(|| self.select_all_cells()),
+            ..FleetChange::default()
+        }
     }
 }
 
@@ -264,10 +279,19 @@ fn mark_transfers(cell: &Client, change: &SignedChange) -> Option<Option<PathBuf
     let first = change.decisions.first()?;
     let entry = first.decision.command.get_robot_changes().first()?;
     matches!(entry.action, RobotAction::Receive(_)).then(|| {
-        let result = cell.write_transfer_marker(first);
+        let result = cell.write_transfer_marker(first.compute_digest(), &list_transfers(change));
         let result = result.inspect_err(|error| tracing::warn!(%error, "only `qlease decision resend --moves` can finish an interrupted move"));
         result.ok().flatten()
     })
+}
+
+fn list_transfers(change: &SignedChange) -> Transfers {
+    let entries =
+        (change.decisions.iter()).flat_map(|signed| signed.decision.command.get_robot_changes());
+    Transfers::from_iter(entries.filter_map(|entry| match &entry.action {
+        RobotAction::Receive(arrival) => Some((entry.robot_id.clone(), arrival.transfer.id)),
+        _ => None,
+    }))
 }
 
 async fn finish_transfers(cell: &Client, change: &SignedChange, report: &mut ChangeReport) {
@@ -279,14 +303,8 @@ async fn finish_transfers(cell: &Client, change: &SignedChange, report: &mut Cha
             .filter(is_applied)
             .map(|entry| &entry.id),
     );
-    let entries =
-        (change.decisions.iter()).flat_map(|signed| signed.decision.command.get_robot_changes());
-    let transfers = BTreeMap::from_iter(entries.filter_map(|entry| match &entry.action {
-        RobotAction::Receive(arrival) if received_ids.contains(&entry.robot_id) => {
-            Some((entry.robot_id.clone(), arrival.transfer.id))
-        }
-        _ => None,
-    }));
+    let mut transfers = list_transfers(change);
+    transfers.retain(|id, _| received_ids.contains(id));
     let (_, reason) = split_reason(&change.decisions[0].decision.reason);
     let results = cell.finish_transfers(&transfers, reason).await;
     let results = results.unwrap_or_else(|error| {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
-use qlease_config::{ConfigError, read_file};
+use qlease_config::ConfigError;
 use qlease_core::{ClusterId, Digest, codec};
 use qlease_registry::{
     Command, Configuration, ConfigurationChange, EntryError, Outcome, Rejection, SignedDecision,
@@ -19,7 +19,6 @@ use tokio::sync::watch;
 
 use super::{CellResults, Fleet, STRAGGLER_TIMEOUT, add_cell_prefix, collect_results};
 use crate::options::REVOCATION_READ_TIMEOUT;
-use crate::pending::is_deleted;
 use crate::{Client, ClientError};
 
 const FILE_EXTENSION: &str = "removal";
@@ -139,29 +138,10 @@ impl Fleet {
 
     /// Reads the saved removals for all cells.
     pub fn load_operator_removals(&self) -> Vec<Result<OperatorRemoval, ConfigError>> {
-        let store = self.cells[0].pending_store.as_ref();
-        let mut paths = match store
-            .map(|store| store.list_files(FILE_EXTENSION))
-            .transpose()
-        {
-            Ok(paths) => paths.unwrap_or_default(),
-            Err(error) => return vec![Err(error)],
-        };
-        paths.sort();
-        let read_removal = |path: PathBuf| {
-            let result = read_file(&path, FILE_SIZE_MAX as u64).and_then(|bytes| {
-                OperatorRemoval::decode(&bytes)
-                    .map_err(|cause| ConfigError::from_message(&path, cause))
-            });
-            // Another process may have finished it since the listing.
-            (result.is_ok() || !is_deleted(&path)).then(|| {
-                result.map(|removal| OperatorRemoval {
-                    file: Some(path),
-                    ..removal
-                })
-            })
-        };
-        paths.into_iter().filter_map(read_removal).collect()
+        self.cells[0].read_pending_files(FILE_EXTENSION, FILE_SIZE_MAX as u64, |bytes, path| {
+            let file = Some(path.into());
+            OperatorRemoval::decode(bytes).map(|removal| OperatorRemoval { file, ..removal })
+        })
     }
 
     /// Deletes the file of `removal`.

@@ -15,7 +15,7 @@ use qlease_registry::{RobotAction, RobotChange};
 use serde::Serialize;
 
 use super::reader::{FleetReader, Urgency};
-use super::{CellFailure, Fleet, add_cell_prefix};
+use super::{CellFailure, DeferredRemoval, Fleet, add_cell_prefix};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::plan::CellPlans;
 use crate::{
@@ -34,6 +34,8 @@ pub struct FleetPlan {
     pub missing_cells: Vec<MissingCell>,
     /// Each has the notes that concern all cells, so that its resend reports them.
     pub(super) parts: Vec<(Client, ChangePlan)>,
+    /// What to save for each missing cell that alone can resolve the selector.
+    pub(super) deferred_removals: Vec<(Client, DeferredRemoval)>,
 }
 
 /// A selected cell that has not acknowledged a change.
@@ -58,6 +60,11 @@ impl FleetPlan {
     /// Iterates over the entries for all cells.
     pub fn iter_changes(&self) -> impl Iterator<Item = &RobotChange> {
         self.parts.iter().flat_map(|(_, plan)| &plan.changes)
+    }
+
+    /// Returns whether the change saves its selector for a missing cell.
+    pub fn has_deferred_removals(&self) -> bool {
+        !self.deferred_removals.is_empty()
     }
 
     /// Iterates over the cells that have entries.
@@ -193,7 +200,9 @@ impl Fleet {
                 self.plan_revocation_by_id(selector, options).await
             }
             _ if operation.only_removes_trust() => {
-                (self.plan_in_answering_cells(selector, operation, options, Urgency::Removal)).await
+                let plan =
+                    self.plan_in_answering_cells(selector, operation, options, Urgency::Removal);
+                self.defer_removal(plan.await, selector, operation)
             }
             _ => (self.plan_verified_change(selector, operation, options)).await,
         }
@@ -382,7 +391,7 @@ fn check_input(failures: Vec<CellFailure>) -> Result<Vec<CellFailure>, ClientErr
 }
 
 /// A cluster without a name is the only cell, so its failure needs no such entry.
-fn list_missing_cells(failures: &[CellFailure], saves_change: bool) -> Vec<MissingCell> {
+pub(super) fn list_missing_cells(failures: &[CellFailure], saves_change: bool) -> Vec<MissingCell> {
     let describe_failure = |failure: &CellFailure| {
         Some(MissingCell {
             cell: failure.cell.clone()?,

@@ -7,12 +7,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 
 use futures::future::try_join_all;
-use qlease_config::{ConfigError, read_file};
+use qlease_config::ConfigError;
 use qlease_core::itinerary::Departure;
 use qlease_core::{ClusterId, Digest, RobotId, codec};
 use qlease_registry::{
     EntryError, Outcome, PeerCell, RobotAction, RobotChange, RobotDetails, RobotFilter,
-    RobotStatus, SignedDecision, Transfer,
+    RobotStatus, Transfer,
 };
 
 use super::itinerary::DepartedRobot;
@@ -20,56 +20,34 @@ use super::{CellFailure, CellResults, Fleet, add_cell_prefix};
 use crate::pending::remove_record;
 use crate::{ChangeReport, ChangeState, Client, ClientError, EntryReport, EntryResult};
 
-/// A file with this extension names a cell that may have unfinished moves.
+/// A file with this extension names moves that this key has started, and may not have finished.
 const MARKER_EXTENSION: &str = "moving";
+/// Above the moves of 1,000,000 robots.
+const MARKER_SIZE_MAX: usize = 1 << 27;
 /// Two rounds finish a move. Each concurrent revocation or second client can cost another.
 const ROUND_COUNT_MAX: usize = 6;
 
+/// The ID of each robot's move.
+pub(super) type Transfers = BTreeMap<RobotId, Digest>;
+
+/// The interrupted moves to finish. Any operator of the target can claim a robot with a `Receive`, so
+/// taking it from its source needs an operator's request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MoveScope {
+    /// Those that this key has started.
+    Own,
+    /// Also those that the source has accepted, or can no longer accept.
+    Decided,
+    /// Every one.
+    All,
+}
+
 impl Fleet {
-    /// Finishes the moves that this key has left unfinished, or with `covers_all_moves` every move to a
-    /// selected cell. Returns a report for each cell that had one.
-    pub async fn resume_transfers(
-        &self,
-        covers_all_moves: bool,
-    ) -> CellResults<Option<ChangeReport>> {
-        let markers = self.cells[0].list_transfer_markers();
-        let resume_cell = async |cell: &Client| {
-            let own_markers = markers
-                .iter()
-                .filter(|(_, id)| *id == Some(cell.get_cluster_id()));
-            if own_markers.clone().next().is_none() && !covers_all_moves {
-                return Ok(None);
-            }
-            cell.require_latest_rules().await?;
-            let filter = RobotFilter {
-                status: Some(RobotStatus::Incoming),
-                ..RobotFilter::default()
-            };
-            let ids = cell
-                .list_robots(&filter)
-                .await?
-                .into_iter()
-                .map(|(id, _)| id);
-            let robots = cell.read_stored_details(ids.collect()).await?.into_iter();
-            let transfers = BTreeMap::from_iter(
-                robots.filter_map(|(id, details)| Some((id, details.facts.transfer?.id))),
-            );
-            let mut report = ChangeReport::default();
-            report
-                .entries
-                .extend(transfers.keys().map(|id| EntryReport {
-                    cell: cell.cell_name.clone(),
-                    id: id.clone(),
-                    action: "receive",
-                    result: EntryResult::Applied { version: 0 },
-                }));
-            let reason = "finishes an interrupted move";
-            report.set_transfer_results(&cell.finish_transfers(&transfers, reason).await?);
-            own_markers.for_each(|(path, _)| remove_record(path));
-            Ok(Some(report).filter(|_| !transfers.is_empty()))
-        };
+    /// Does [`Client::resume_transfers`] for each selected cell.
+    pub async fn resume_transfers(&self, scope: MoveScope) -> CellResults<Option<ChangeReport>> {
+        let resume_cell = |cell| Client::resume_transfers(cell, scope);
         let mut results = super::collect_results(&self.cells, resume_cell, |_, _| None).await;
-        if covers_all_moves {
+        if scope != MoveScope::Own {
             results.failures.extend(self.list_unusable_cells());
         }
         results
@@ -77,31 +55,98 @@ impl Fleet {
 }
 
 impl Client {
-    /// Records that the `Receive` entries of `signed` may need [`Fleet::resume_transfers`].
+    /// Finishes the moves to this cell within `scope`. Returns a report if there is one.
+    pub async fn resume_transfers(
+        &self,
+        scope: MoveScope,
+    ) -> Result<Option<ChangeReport>, ClientError> {
+        let markers = self.list_transfer_markers();
+        if markers.is_empty() && scope == MoveScope::Own {
+            return Ok(None);
+        }
+        self.require_latest_rules().await?;
+        let filter = RobotFilter {
+            status: Some(RobotStatus::Incoming),
+            ..RobotFilter::default()
+        };
+        let ids = (self.list_robots(&filter).await?.into_iter()).map(|(id, _)| id);
+        let (mut transfers, mut other_transfers) = (Transfers::new(), Vec::new());
+        for (id, details) in self.read_stored_details(ids.collect()).await? {
+            let Some(transfer) = details.facts.transfer else {
+                continue;
+            };
+            let is_own = (markers.iter()).any(|(_, own)| own.get(&id) == Some(&transfer.id));
+            match is_own || scope == MoveScope::All {
+                true => drop(transfers.insert(id, transfer.id)),
+                false => other_transfers.push((id, *transfer)),
+            }
+        }
+        if scope == MoveScope::Decided {
+            transfers.extend(self.select_decided_transfers(&other_transfers).await?);
+        }
+        let mut report = ChangeReport::default();
+        (report.entries).extend(transfers.keys().map(|id| EntryReport {
+            cell: self.cell_name.clone(),
+            id: id.clone(),
+            action: "receive",
+            result: EntryResult::Applied { version: 0 },
+        }));
+        let reason = "finishes an interrupted move";
+        report.set_transfer_results(&self.finish_transfers(&transfers, reason).await?);
+        markers.iter().for_each(|(path, _)| remove_record(path));
+        Ok(Some(report).filter(|_| !transfers.is_empty()))
+    }
+
+    /// Returns those of `transfers` for which no `Depart` remains to be signed.
+    async fn select_decided_transfers(
+        &self,
+        transfers: &[(RobotId, Transfer)],
+    ) -> Result<Transfers, ClientError> {
+        let mut selected = Transfers::new();
+        for source in self.iter_other_cells() {
+            let source_id = source.get_cluster_id();
+            let robots = (transfers.iter()).filter(|(_, transfer)| transfer.peer == source_id);
+            let ids = robots.clone().map(|(id, _)| id.clone()).collect();
+            let records = (source.read_stored_details(ids).await)
+                .map_err(|error| source.name_failure(error))?;
+            for ((id, details), (_, transfer)) in records.into_iter().zip(robots) {
+                if details.record.version > transfer.source_version {
+                    selected.insert(id, transfer.id);
+                }
+            }
+        }
+        Ok(selected)
+    }
+
+    /// Records that the `transfers` of the change with `digest` may need [`Self::resume_transfers`].
     pub(super) fn write_transfer_marker(
         &self,
-        signed: &SignedDecision,
+        digest: Digest,
+        transfers: &Transfers,
     ) -> Result<Option<PathBuf>, ConfigError> {
         let Some(store) = &self.pending_store else {
             return Ok(None);
         };
-        let path = store.get_path(signed.compute_digest(), MARKER_EXTENSION);
-        store.write_file(&path, &codec::encode(&self.get_cluster_id()))?;
+        let path = store.get_path(digest, MARKER_EXTENSION);
+        store.write_file(&path, &codec::encode(&(self.get_cluster_id(), transfers)))?;
         Ok(Some(path))
     }
 
-    fn list_transfer_markers(&self) -> Vec<(PathBuf, Option<ClusterId>)> {
-        let paths = (self.pending_store.iter())
-            .flat_map(|store| store.list_files(MARKER_EXTENSION).unwrap_or_default());
-        let read_marker = |path: &PathBuf| codec::decode(&read_file(path, 1024).ok()?, 1024).ok();
-        Vec::from_iter(paths.map(|path| (path.clone(), read_marker(&path))))
+    fn list_transfer_markers(&self) -> Vec<(PathBuf, Transfers)> {
+        let markers =
+            self.read_pending_files(MARKER_EXTENSION, MARKER_SIZE_MAX as u64, |bytes, path| {
+                let (cluster_id, transfers): (ClusterId, _) =
+                    codec::decode(bytes, MARKER_SIZE_MAX).map_err(|error| error.to_string())?;
+                Ok((cluster_id == self.get_cluster_id()).then(|| (path.into(), transfers)))
+            });
+        markers.into_iter().flatten().flatten().collect()
     }
 
     /// Takes the remaining steps of the `transfers` to this cell, and returns the result of each. After
     /// an error, any of them can be unfinished.
     pub(super) async fn finish_transfers(
         &self,
-        transfers: &BTreeMap<RobotId, Digest>,
+        transfers: &Transfers,
         reason: &str,
     ) -> Result<BTreeMap<RobotId, EntryResult>, ClientError> {
         let (mut results, mut errors) = (BTreeMap::new(), BTreeMap::new());

@@ -283,7 +283,7 @@ async fn silent_cell_makes_a_selection_incomplete_and_prevents_an_addition_of_tr
         (report.state, report.applied_count),
         (ChangeState::Incomplete, 2)
     );
-    assert_eq!(list_missing_cells(&report), [("c", false)]);
+    assert_eq!(list_missing_cells(&report), [("c", true)]);
     let (robots, failures) = fleet.list_robots(&selector).await.unwrap();
     assert_eq!((robots.len(), failures.len()), (2, 1));
 

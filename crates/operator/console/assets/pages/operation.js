@@ -262,20 +262,23 @@ class OperationPage {
    * @param {Schemas["Operation"]} operation
    * @param {string} summary
    */
-  createControls({ id, change, robot_count: robotCount, entry_count: entryCount }, summary) {
+  createControls(operation, summary) {
+    const { id, change, robot_count: robotCount, entry_count: entryCount } = operation;
+    const isSaved = operation.missing_cells.some((cell) => cell.is_saved);
+    const emptyLabel = isSaved ? "Save it for the missing cells" : "Lift it; the robots stay revoked";
     const input = createElement("input", { name: "reason", required: true, value: this.reason });
     input.addEventListener("input", () => (this.reason = input.value));
     const button = createElement(
       "button",
       { className: change?.action === "revoke" ? "error" : "" },
-      robotCount > 0 ? summary : "Lift it; the robots stay revoked",
+      robotCount > 0 ? summary : emptyLabel,
     );
     const form = createForm([createField("Reason, for the audit log", input)], button, async ({ reason }) => {
       await this.correction;
       if (id !== this.id) throw new Error("The preview has changed. Check it and confirm again.");
       await callApi(`/operations/${id}/submit`, { reason });
     });
-    return [entryCount > 0 ? form : "", this.draft ? this.createEditControl() : ""];
+    return [entryCount > 0 || isSaved ? form : "", this.draft ? this.createEditControl() : ""];
   }
 
   createEditControl() {

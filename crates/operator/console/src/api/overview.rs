@@ -39,6 +39,7 @@ pub(super) struct Overview {
     pending_operations: Vec<PendingOperation>,
     pending_errors: Vec<String>,
     pending_operator_removals: Vec<String>,
+    unfinished_moves: Vec<String>,
     unread_operations: Vec<UnreadOperation>,
     feed_warnings: Vec<String>,
     alerts: Vec<String>,
@@ -179,7 +180,10 @@ pub(super) async fn get_overview(
         cells,
         sites: Vec::from_iter(polls().flat_map(|(cell, snapshot)| list_sites(cell, snapshot))),
         pending_operations: pending_operations.collect(),
-        pending_errors: state.pending_errors.borrow().clone(),
+        pending_errors: list_pending_errors(&state),
+        unfinished_moves: (scope.cells.iter())
+            .filter_map(|cell| cell.move_alert.borrow().clone())
+            .collect(),
         pending_operator_removals: state.pending_operator_removals.borrow().clone(),
         unread_operations: unread_operations.collect(),
         feed_warnings: list_warnings(|cell| &cell.feed_warnings),
@@ -195,6 +199,12 @@ pub(super) async fn get_overview(
                 .filter(|disk| disk.value.forecast.is_low || scope.cells.len() == 1),
         ),
     })
+}
+
+fn list_pending_errors(state: &SharedState) -> Vec<String> {
+    let mut errors = state.pending_errors.borrow().clone();
+    errors.extend((state.cells.iter()).flat_map(|cell| cell.removal_alerts.borrow().clone()));
+    errors
 }
 
 fn describe_cell(cell: &Cell, snapshot: &Snapshot, is_shared: bool) -> CellOverview {

@@ -10,42 +10,17 @@ use serde_json::json;
 
 use super::fleet_session::FleetSession;
 use super::proposal::ProposalArguments;
-use super::session::SessionArguments;
+use super::report::check_results;
+use super::session::{DecisionArguments, SessionArguments};
 use crate::exit_code::CommandError;
-use crate::terminal::{format_optional, format_table, print_note};
+use crate::terminal::{format_count, format_optional, format_table, print_note};
 
 #[derive(clap::Subcommand)]
 pub enum CellCommand {
     /// List the cells; `qlease status` shows their state
     List,
     /// Add a cell to the configuration; a cluster at its top level becomes the cell `default`
-    Add {
-        /// The cell's name in this configuration
-        name: CellName,
-        /// Copy the cell from an operator's configuration that has only this cell, or one of this name
-        #[arg(
-            long = "from",
-            value_name = "FILE",
-            required_unless_present = "trust_bundle_file"
-        )]
-        source_file: Option<PathBuf>,
-        /// The cell's trust bundle
-        #[arg(
-            long = "trust-bundle",
-            value_name = "FILE",
-            conflicts_with = "source_file",
-            requires = "replica_addresses"
-        )]
-        trust_bundle_file: Option<PathBuf>,
-        /// The address of each replica in order of ID, separated by commas
-        #[arg(
-            long = "replica",
-            value_name = "HOST:PORT",
-            value_delimiter = ',',
-            conflicts_with = "source_file"
-        )]
-        replica_addresses: Vec<HostAddress>,
-    },
+    Add(AddArguments),
     /// Remove a cell from the configuration; the cell keeps running
     Remove {
         /// The cell
@@ -53,6 +28,50 @@ pub enum CellCommand {
     },
     /// Give each cell the trust bundles and gateways of the others, so that robots can follow a move
     Register(ProposalArguments),
+    /// After a restore of the cell that --cell names, repeat in it the moves that its backup lacks
+    Reconcile {
+        /// The site for robots that arrived after the backup [default: the cell's only one]
+        #[arg(long, value_name = "NAME")]
+        site: Option<String>,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("source").required(true))]
+pub struct AddArguments {
+    /// The cell's name in this configuration
+    name: CellName,
+    /// Copy the cell from an operator's configuration that has only this cell, or one of this name
+    #[arg(long = "from", value_name = "FILE", group = "source")]
+    source_file: Option<PathBuf>,
+    /// The cell's trust bundle
+    #[arg(long, value_name = "FILE", group = "source", requires = "replica")]
+    trust_bundle: Option<PathBuf>,
+    /// The address of each replica in order of ID, separated by commas
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    #[arg(conflicts_with = "source_file")]
+    replica: Vec<HostAddress>,
+}
+
+impl AddArguments {
+    fn create_config(&self) -> anyhow::Result<CellConfig> {
+        let mut cell = match &self.source_file {
+            Some(path) => match FleetConfig::load(path)?.cells.remove(&self.name) {
+                Some(cell) => cell,
+                None => OperatorConfig::load(path)?.into(),
+            },
+            None => CellConfig {
+                replica_addresses: self.replica.clone(),
+                trust_bundle_file: (self.trust_bundle.clone())
+                    .context("expected --trust-bundle")?,
+                gateways: BTreeMap::new(),
+            },
+        };
+        cell.trust_bundle_file = path::absolute(&cell.trust_bundle_file)?;
+        Ok(cell)
+    }
 }
 
 pub async fn run_command(command: CellCommand, session: &SessionArguments) -> anyhow::Result<()> {
@@ -62,26 +81,12 @@ pub async fn run_command(command: CellCommand, session: &SessionArguments) -> an
         CellCommand::Register(arguments) => {
             return register_cells(&arguments, &session.connect_fleet()?).await;
         }
-        CellCommand::Add {
-            name,
-            source_file,
-            trust_bundle_file,
-            replica_addresses,
-        } => {
-            let mut cell = match source_file {
-                Some(source_file) => match FleetConfig::load(&source_file)?.cells.remove(&name) {
-                    Some(cell) => cell,
-                    None => OperatorConfig::load(&source_file)?.into(),
-                },
-                None => CellConfig {
-                    replica_addresses,
-                    trust_bundle_file: trust_bundle_file.context("expected --trust-bundle")?,
-                    gateways: BTreeMap::new(),
-                },
-            };
-            cell.trust_bundle_file = path::absolute(&cell.trust_bundle_file)?;
-            FleetConfig::add_cell(path, &name, &cell)?;
-            (name, "Added")
+        CellCommand::Reconcile { site, decision } => {
+            return reconcile_moves(site.as_deref(), &decision, &session.connect_fleet()?).await;
+        }
+        CellCommand::Add(arguments) => {
+            FleetConfig::add_cell(path, &arguments.name, &arguments.create_config()?)?;
+            (arguments.name, "Added")
         }
         CellCommand::Remove { name } => {
             check_nothing_pending(&name, session)?;
@@ -103,11 +108,7 @@ async fn register_cells(
     arguments: &ProposalArguments,
     session: &FleetSession,
 ) -> anyhow::Result<()> {
-    // The list would become empty, as with the configuration for use on site.
-    ensure!(
-        session.fleet.iter_all_cells().count() > 1,
-        CommandError::Usage("the configuration has one cell, expected all of them".into())
-    );
+    require_all_cells(session)?;
     let (registrations, failures) = session.fleet.plan_registrations().await;
     let (mut decisions, mut configurations) = (Vec::new(), Vec::new());
     for Registration {
@@ -127,6 +128,48 @@ async fn register_cells(
         });
     }
     Ok(ClientError::check_failures(failures)?)
+}
+
+async fn reconcile_moves(
+    site: Option<&str>,
+    decision: &DecisionArguments,
+    session: &FleetSession,
+) -> anyhow::Result<()> {
+    require_all_cells(session)?;
+    let moves = session.fleet.list_lost_moves(site).await?;
+    let rows = moves.iter().map(|robot| match robot.has_departed {
+        true => [
+            robot.id.to_string(),
+            format!("has left for cell {}", robot.other_cell),
+        ],
+        false => [
+            robot.id.to_string(),
+            format!(
+                "has come from cell {}; revoked, without zones",
+                robot.other_cell
+            ),
+        ],
+    });
+    let table = format_table(["ID", "SINCE THE BACKUP"], rows);
+    if !moves.is_empty() {
+        (decision.confirmation).require_confirmation(|| format!("{table}\nRepeat these moves?"))?;
+    }
+    let cell = session.get_only_cell()?.client;
+    check_results(&cell.repeat_moves(&moves, decision.get_reason()).await?)?;
+    (session.output).print_outcome(&moves, || match moves.len() {
+        0 => "The cell has lost no move.".into(),
+        count => format!("{table}\nRepeated {}.", format_count(count, "move")),
+    });
+    Ok(())
+}
+
+/// Rejects the configuration for use on site, which would give an empty result.
+fn require_all_cells(session: &FleetSession) -> anyhow::Result<()> {
+    ensure!(
+        session.fleet.iter_all_cells().count() > 1,
+        CommandError::Usage("the configuration has one cell, expected all of them".into())
+    );
+    Ok(())
 }
 
 fn list_cells(session: &SessionArguments) -> anyhow::Result<()> {
@@ -168,6 +211,8 @@ fn check_nothing_pending(name: &CellName, session: &SessionArguments) -> anyhow:
     let mut removals = fleet.load_operator_removals().into_iter().flatten();
     ensure!(
         !(fleet.load_pending_changes().into_iter().flatten()).any(is_for_cell)
+            && (fleet.load_deferred_removals().into_iter().flatten())
+                .all(|removal| removal.cluster_id != cluster_id)
             && removals.all(|removal| removal.get_cluster_id() != cluster_id),
         CommandError::Rejected(format!(
             "a removal is saved for cell {name}; resend or discard what `qlease decision pending` lists"

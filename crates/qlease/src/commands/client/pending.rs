@@ -6,8 +6,8 @@ use std::fmt::Display;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use qlease_client::{
-    ChangeReport, ChangeState, Client, ClientError, FleetChange, InCell, OperatorRemoval,
-    add_cell_prefix, format_time,
+    ChangeReport, ChangeState, Client, ClientError, DeferredRemoval, FleetChange, InCell,
+    MoveScope, OperatorRemoval, add_cell_prefix, format_time,
 };
 use qlease_core::ClusterId;
 use qlease_registry::{DecisionDigest, SignedDecision};
@@ -27,6 +27,7 @@ const CONCURRENT_DECISION_COUNT_MAX: usize = 32;
 struct SavedDecisions {
     changes: Vec<FleetChange>,
     removals: Vec<OperatorRemoval>,
+    deferred_removals: Vec<DeferredRemoval>,
     /// An unreadable file must not hold back the other decisions, so its error is kept beside them.
     load_result: anyhow::Result<()>,
 }
@@ -34,12 +35,23 @@ struct SavedDecisions {
 pub fn list_pending_decisions(session: &FleetSession) -> anyhow::Result<()> {
     let saved = SavedDecisions::load(&[], session);
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    let mut add_row = |signed: &SignedDecision, action: &str, target: String, mut value: Value| {
-        let (digest, decision) = (signed.compute_digest(), &signed.decision);
-        let (created_at, reason) = (format_time(decision.created_at), decision.reason.clone());
-        let cell =
-            (session.fleet.find_cluster(decision.cluster_id)).and_then(Client::get_cell_name);
-        let fields = json!({ "digest": digest, "cluster_id": decision.cluster_id, "created_at": created_at, "action": action, "reason": reason });
+    let get_header = |signed: &SignedDecision| {
+        let decision = &signed.decision;
+        (
+            signed.compute_digest(),
+            decision.cluster_id,
+            decision.created_at,
+            decision.reason.clone(),
+        )
+    };
+    let mut add_row = |header: (DecisionDigest, _, _, String),
+                       action: &str,
+                       target: String,
+                       mut value: Value| {
+        let (digest, cluster_id, created_at, reason) = header;
+        let created_at = format_time(created_at);
+        let cell = (session.fleet.find_cluster(cluster_id)).and_then(Client::get_cell_name);
+        let fields = json!({ "digest": digest, "cluster_id": cluster_id, "created_at": created_at, "action": action, "reason": reason });
         for (key, field) in fields.as_object().into_iter().flatten() {
             value[key] = field.clone();
         }
@@ -69,7 +81,7 @@ pub fn list_pending_decisions(session: &FleetSession) -> anyhow::Result<()> {
             print_note(format_args!("warning: {mismatch}"));
         }
         add_row(
-            signed,
+            get_header(signed),
             entries[0].action.get_name(),
             target,
             json!({ "ids": robot_ids }),
@@ -81,12 +93,27 @@ pub fn list_pending_decisions(session: &FleetSession) -> anyhow::Result<()> {
     {
         for signed in decisions {
             add_row(
-                signed,
+                get_header(signed),
                 "remove_operator",
                 name.clone(),
                 json!({ "ids": [], "operator": name }),
             );
         }
+    }
+    for removal in &saved.deferred_removals {
+        let header = (
+            removal.compute_digest(),
+            removal.cluster_id,
+            removal.created_at,
+            removal.reason.clone(),
+        );
+        let value = json!({ "ids": [], "selector": removal.selector });
+        add_row(
+            header,
+            removal.get_action_name(),
+            removal.describe_robots(),
+            value,
+        );
     }
     session.output.print_result(&values, || {
         session.format_table(["DIGEST", "TIME", "ACTION", "TARGET", "REASON"], 1, rows)
@@ -104,48 +131,38 @@ pub async fn resend_pending_decisions(
     let SavedDecisions {
         mut changes,
         removals,
+        deferred_removals,
         load_result,
     } = SavedDecisions::load(digests, session);
-    // The reports are printed last, and an interruption before that must not lose a rejection.
-    changes.iter_mut().for_each(FleetChange::keep_failure);
-    let (mut reports, (sections, has_pending_removal)) = tokio::join!(
+    let (mut resolved, mut errors) = (Vec::new(), Vec::new());
+    let (mut reports, (sections, has_pending_removal), resolved_reports) = tokio::join!(
         send_changes(&mut changes, session),
-        send_removals(&removals, false, session)
-    );
-    for (change, report) in changes.iter_mut().zip(&mut reports) {
-        let format_question = || {
-            let (decision, entry) = (&report.decisions[0], &report.entries[0]);
-            escape_text(&format!(
-                "Decision {} would {} {}, but {}. Send it anyway?",
-                decision.digest,
-                entry.action,
-                format_count(report.entries.len(), "robot"),
-                decision.error.as_deref().unwrap_or_default()
-            ))
-        };
-        if report.state == ChangeState::NeedsConfirmation
-            && confirmation.require_confirmation(format_question).is_ok()
-        {
-            change.confirm_resend();
-            *report = session.send_change(change).await;
+        send_removals(&removals, false, session),
+        async {
+            (resolved, errors) = resolve_removals(&deferred_removals, session).await;
+            send_changes(&mut resolved, session).await
         }
-    }
-    let mut errors = Vec::new();
-    let mut has_pending_move = false;
+    );
+    changes.extend(resolved);
+    reports.extend(resolved_reports);
+    confirm_held_changes(&mut changes, &mut reports, confirmation, session).await;
     // Moves are last, so that they take along the revocations that were saved.
     if digests.is_empty() {
-        let moves = session.fleet.resume_transfers(covers_all_moves).await;
+        let scope = if covers_all_moves {
+            MoveScope::All
+        } else {
+            MoveScope::Own
+        };
+        let moves = session.fleet.resume_transfers(scope).await;
         reports.extend(moves.values.into_iter().filter_map(|(_, report)| report));
-        for failure in moves.failures {
-            let message = format!("a move may be unfinished: {failure}");
+        errors.extend(moves.failures.iter().map(|failure| {
             let is_refused = matches!(failure.error.get_cause(), ClientError::Rejected(_));
-            has_pending_move |= !is_refused;
-            errors.push(match is_refused {
-                true => CommandError::Rejected(message).into(),
-                false => CommandError::OutcomeUnknown(message).into(),
-            });
-        }
+            create_error(format!("a move may be unfinished: {failure}"), !is_refused)
+        }));
     }
+    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
+    let has_pending_work = has_pending_removal || errors.iter().any(is_unknown);
+    let mut errors = Vec::from_iter(errors.into_iter().map(anyhow::Error::from));
     let mut values = Vec::from_iter(reports.iter().map(|report| json!(report)));
     let mut lines = Vec::from_iter(reports.iter().map(format_resend_report));
     for (cell, section) in sections {
@@ -161,19 +178,19 @@ pub async fn resend_pending_decisions(
         }
     }
     session.output.print_outcome(&values, || match lines[..] {
-        [] if load_result.is_ok() && errors.is_empty() => "No decision is pending.".into(),
+        [] if load_result.is_ok() && errors.is_empty() && deferred_removals.is_empty() => {
+            "No decision is pending.".into()
+        }
         [] => "No decision was sent.".into(),
         _ => lines.join("\n"),
     });
     // The caller repeats the command while any outcome is unknown, so only the last run deletes failures.
-    let is_unknown = |error: &CommandError| matches!(error, CommandError::OutcomeUnknown(_));
     let report_errors = Vec::from_iter(
         reports
             .iter()
             .filter_map(|report| check_report(report).err()),
     );
-    let is_last_run =
-        !has_pending_removal && !has_pending_move && !report_errors.iter().any(is_unknown);
+    let is_last_run = !has_pending_work && !report_errors.iter().any(is_unknown);
     errors.extend(
         report_errors
             .into_iter()
@@ -201,6 +218,59 @@ pub async fn resend_pending_decisions(
     join_errors(errors).and(load_result).and(unsaved_result)
 }
 
+/// Asks whether to send each change that would remove newer trust, and updates its report.
+async fn confirm_held_changes(
+    changes: &mut [FleetChange],
+    reports: &mut [ChangeReport],
+    confirmation: &Confirmation,
+    session: &FleetSession,
+) {
+    for (change, report) in changes.iter_mut().zip(reports) {
+        let format_question = || {
+            let (decision, entry) = (&report.decisions[0], &report.entries[0]);
+            escape_text(&format!(
+                "Decision {} would {} {}, but {}. Send it anyway?",
+                decision.digest,
+                entry.action,
+                format_count(report.entries.len(), "robot"),
+                decision.error.as_deref().unwrap_or_default()
+            ))
+        };
+        if report.state == ChangeState::NeedsConfirmation
+            && confirmation.require_confirmation(format_question).is_ok()
+        {
+            change.confirm_resend();
+            *report = session.send_change(change).await;
+        }
+    }
+}
+
+/// Replaces each of `removals` whose cell answers with a saved change.
+async fn resolve_removals(
+    removals: &[DeferredRemoval],
+    session: &FleetSession,
+) -> (Vec<FleetChange>, Vec<CommandError>) {
+    let results = (removals.iter()).map(|removal| session.fleet.resolve_deferred_removal(removal));
+    let (mut changes, mut errors) = (Vec::new(), Vec::new());
+    for (removal, result) in removals.iter().zip(join_all(results).await) {
+        match result {
+            Ok(change) => changes.extend(change),
+            Err(error) => errors.push(create_error(
+                removal.describe_failure(&error),
+                error.is_pending(),
+            )),
+        }
+    }
+    (changes, errors)
+}
+
+fn create_error(message: String, is_pending: bool) -> CommandError {
+    match is_pending {
+        true => CommandError::OutcomeUnknown(message),
+        false => CommandError::Rejected(message),
+    }
+}
+
 fn format_resend_report(report: &ChangeReport) -> String {
     if report.state == ChangeState::Acknowledged && report.entries.is_empty() {
         return "A cell has none of the robots whose revocation was saved for it.".into();
@@ -212,6 +282,8 @@ fn format_resend_report(report: &ChangeReport) -> String {
 async fn send_changes(changes: &mut [FleetChange], session: &FleetSession) -> Vec<ChangeReport> {
     let mut by_cluster = HashMap::<_, Vec<_>>::new();
     for (index, change) in changes.iter_mut().enumerate() {
+        // The reports are printed last, and an interruption before that must not lose a rejection.
+        change.keep_failure();
         (by_cluster.entry(get_cluster_id(change)).or_default()).push((index, change));
     }
     let submissions = by_cluster.into_values().map(|changes| {
@@ -250,6 +322,7 @@ pub fn discard_pending_decisions(
     let SavedDecisions {
         mut changes,
         removals,
+        deferred_removals,
         load_result: mut result,
     } = SavedDecisions::load(digests, session);
     let changes =
@@ -260,8 +333,14 @@ pub fn discard_pending_decisions(
             removal.compute_digests(),
         )
     });
+    let deferred_removals = (deferred_removals.iter()).map(|removal| {
+        (
+            session.fleet.discard_deferred_removal(removal),
+            vec![removal.compute_digest()],
+        )
+    });
     let mut discarded = Vec::new();
-    for (deletion, digests) in changes.chain(removals) {
+    for (deletion, digests) in changes.chain(removals).chain(deferred_removals) {
         match deletion {
             Ok(()) => discarded.extend(digests),
             Err(error) => {
@@ -284,6 +363,7 @@ impl SavedDecisions {
         let (fleet, mut load_result) = (&session.fleet, Ok(()));
         let mut changes = keep_readable(fleet.load_pending_changes(), &mut load_result);
         let mut removals = keep_readable(fleet.load_operator_removals(), &mut load_result);
+        let mut deferred_removals = keep_readable(fleet.load_deferred_removals(), &mut load_result);
         let mut found = Vec::new();
         let mut is_selected = |cluster_id: Option<ClusterId>, own_digests: Vec<DecisionDigest>| {
             if !digests.is_empty() && !own_digests.iter().any(|digest| digests.contains(digest)) {
@@ -307,6 +387,9 @@ impl SavedDecisions {
         removals.retain(|removal| {
             is_selected(Some(removal.get_cluster_id()), removal.compute_digests())
         });
+        deferred_removals.retain(|removal| {
+            is_selected(Some(removal.cluster_id), vec![removal.compute_digest()])
+        });
         if let Some(digest) = digests.iter().find(|digest| !found.contains(digest)) {
             load_result = Err(anyhow::anyhow!(
                 "decision {digest} is not pending; see `qlease decision status {digest}`"
@@ -315,6 +398,7 @@ impl SavedDecisions {
         Self {
             changes,
             removals,
+            deferred_removals,
             load_result,
         }
     }

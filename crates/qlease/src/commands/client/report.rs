@@ -171,6 +171,9 @@ pub fn check_report(report: &ChangeReport) -> Result<(), CommandError> {
         ChangeState::Incomplete if report.missing_cells.iter().all(|cell| cell.is_refused) => Err(CommandError::Rejected(
             "a cell refuses this key; choose the others with --cell".into(),
         )),
+        ChangeState::Incomplete if report.missing_cells.iter().all(|cell| cell.is_saved) => Err(CommandError::NoQuorum(
+            "the change was not sent to every cell; a console or `qlease decision resend` sends it once they answer".into(),
+        )),
         ChangeState::Incomplete => Err(CommandError::NoQuorum(
             "the change was not sent to every cell".into(),
         )),

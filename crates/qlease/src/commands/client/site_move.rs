@@ -2,7 +2,7 @@
 
 use anyhow::ensure;
 use futures::future::join_all;
-use qlease_client::{ChangeState, Client, SiteMove, SitePreparation};
+use qlease_client::{ChangeState, Client, MoveScope, SiteMove, SitePreparation};
 use qlease_config::CellName;
 use qlease_registry::{Command, ConfigurationChange};
 use serde_json::json;
@@ -193,7 +193,7 @@ async fn move_robots(
         output: session.output,
     };
     let mut moved_count = 0;
-    for (_, report) in (session.fleet.resume_transfers(true).await).require_all()? {
+    for (_, report) in (session.fleet.resume_transfers(MoveScope::Decided).await).require_all()? {
         moved_count += report.map_or(0, |report| report.applied_count);
     }
     for attempt in 1..=ATTEMPT_COUNT_MAX {

@@ -6,6 +6,7 @@ use std::task::Poll;
 use std::time::Instant;
 
 use futures::future::join_all;
+use qlease_client::MoveScope;
 use qlease_registry::RobotStatus::{Active, Departed, Incoming, Revoked, Unenrolled};
 
 use super::*;
@@ -44,7 +45,7 @@ impl Cells {
     }
 
     async fn resume_moves(&self) -> Vec<ChangeState> {
-        let reports = (self.connect().resume_transfers(false).await)
+        let reports = (self.connect().resume_transfers(MoveScope::Own).await)
             .require_all()
             .unwrap();
         reports
@@ -112,13 +113,39 @@ async fn resumed_move_waits_for_the_source_and_its_leases() {
         .advance_move(Box::pin(cells.move_robots("a-1", "b")).as_mut(), 2)
         .await;
     cells.set_silent(0, true);
-    let results = cells.connect().resume_transfers(false).await;
+    let results = cells.connect().resume_transfers(MoveScope::Own).await;
     assert!(results.failures[0].error.lacks_quorum());
     cells.set_silent(0, false);
     let start_time = Instant::now();
     assert_eq!(cells.resume_moves().await, [ChangeState::Acknowledged]);
     assert!(start_time.elapsed() >= qlease_core::Timing::default().get_revocation_bound());
     assert_eq!(cells.get_statuses(), STEPS[3]);
+}
+
+#[tokio::test]
+async fn resend_takes_no_robot_from_its_cell_for_the_move_of_another_key() {
+    let cells = Cells::start().await;
+    (cells.advance_move(Box::pin(cells.move_robots("a-1", "b")).as_mut(), 1)).await;
+    // Without its marker, the move is that of another key.
+    std::fs::remove_dir_all(cells.directory.path()).unwrap();
+    let mut transfer = Box::pin(cells.move_robots("a-2", "b"));
+    poll_fn(|context| match cells.get_status(1, "a-2") {
+        Incoming => Poll::Ready(()),
+        _ => (transfer.as_mut().poll(context)).map(|report| panic!("{report:?}")),
+    })
+    .await;
+    drop(transfer);
+    for (scope, step) in [
+        (MoveScope::Own, 1),
+        (MoveScope::Decided, 1),
+        (MoveScope::All, 3),
+    ] {
+        (cells.connect().resume_transfers(scope).await)
+            .require_all()
+            .unwrap();
+        assert_eq!(cells.get_statuses(), STEPS[step], "{scope:?}");
+        assert_eq!(cells.get_status(1, "a-2"), Active);
+    }
 }
 
 #[tokio::test]

@@ -197,12 +197,18 @@ pub async fn change_robots(command: ChangeCommand, session: &FleetSession) -> an
             "warning: no quorum confirms the IDs; they are checked after the acknowledgement",
         );
     }
-    if plan.iter_changes().next().is_some() {
+    if plan.iter_changes().next().is_some() || plan.has_deferred_removals() {
         decision.confirmation.require_confirmation(|| {
             print_selection_notes(&preview.corrected_ids, &preview.not_applied);
             print_still_revoked(&preview.still_revoked);
             print_missing_cells(&plan.missing_cells);
-            format_plan(&plan, get_verb(&operation), session) + "?"
+            let ending = match plan.has_deferred_removals() {
+                true => {
+                    ", and all that the selector matches in the missing cells once they answer?"
+                }
+                false => "?",
+            };
+            format_plan(&plan, get_verb(&operation), session) + ending
         })?;
     }
     let is_unsaved = |cell: &MissingCell| !cell.is_saved && !cell.is_refused;
