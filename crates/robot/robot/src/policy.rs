@@ -118,7 +118,7 @@ pub(crate) const EXCHANGE_BURST_DURATION: Duration = Duration::from_millis(200);
 /// A proof is requested when the held one has this long left.
 pub(crate) const REPAIR_MARGIN: Duration = Duration::from_millis(500);
 /// A missing proof is requested this long before an approaching robot is expected to be near.
-pub(crate) const APPROACH_MARGIN: Duration = Duration::from_millis(200);
+pub(crate) const APPROACH_MARGIN: Duration = Duration::from_millis(100);
 /// A robot answers one peer through one gateway at most once in this time, with bursts of 1 s.
 pub(crate) const ANSWER_INTERVAL: Duration = Duration::from_millis(40);
 /// The same for key exchange messages, each of which can cause two large replies.

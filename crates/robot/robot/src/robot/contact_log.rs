@@ -13,7 +13,7 @@ use qlease_core::exposure::{
     CONTACT_REPORT_INTERVAL, Completeness, ContactAcknowledgement, ContactReport,
     REPORT_CONTACT_COUNT_MAX, RobotIdHash,
 };
-use qlease_core::session::SessionRequest;
+use qlease_core::session::{SessionRequest, Shedding};
 use qlease_core::{Backoff, Digest, MonotonicTime, RobotId};
 
 use crate::channel::Channel;
@@ -37,6 +37,11 @@ const RETRANSMISSION_BACKOFF: Backoff =
 const UNSYNCED_AGE_MAX: Duration = CONTACT_REPORT_INTERVAL.saturating_add(Duration::from_secs(10));
 /// The intervals between the repetitions of an unsynced report. A gateway syncs every 5 s.
 const REPETITION_BACKOFF: Backoff = Backoff::new(Duration::from_secs(6), CONTACT_REPORT_INTERVAL);
+
+/// How long reports yield to leases on an overloaded radio.
+const DEFERRAL_MAX: Duration = CONTACT_REPORT_INTERVAL;
+/// They wait in these steps, so that the site's reports do not all leave when the overload ends.
+const DEFERRAL_STEP: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct ContactLog {
@@ -150,6 +155,11 @@ impl ContactLog {
         channel: &mut Channel,
         outbox: &mut Outbox,
     ) {
+        let is_deferred = channel.traffic.get_shedding() >= Shedding::Proofs
+            && self
+                .queue
+                .front()
+                .is_some_and(|(end_time, _)| now < *end_time + DEFERRAL_MAX);
         for (index, link) in channel.links.iter_mut().enumerate() {
             if self
                 .uploads
@@ -158,6 +168,9 @@ impl ContactLog {
             {
                 self.uploads.truncate(index);
                 self.uploads.push(Upload::new(link.address));
+            }
+            if is_deferred && self.uploads[index].next_send_time <= now {
+                self.uploads[index].next_send_time = now + DEFERRAL_STEP;
             }
             if link.session.is_open()
                 && let Some(report) = self.uploads[index].poll_report(now, &self.queue)

@@ -18,13 +18,16 @@ const PERIOD_MICROS: u64 = 300_000_000;
 /// round trip when it returns to its other gateway.
 const VALID_PERIOD_COUNT: u8 = 12;
 
+/// The number of periods before a cookie is replaced, which costs a frame.
+const CURRENT_PERIOD_COUNT: u8 = VALID_PERIOD_COUNT / 2;
+
 pub(crate) const COOKIE_LIFETIME_MAX: Duration =
     Duration::from_micros(PERIOD_MICROS * VALID_PERIOD_COUNT as u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum CookieStatus {
     Current,
-    /// Valid, but from an earlier period.
+    /// Valid, but due for replacement.
     Outdated,
     Invalid,
 }
@@ -57,8 +60,8 @@ impl CookieKey {
             u64::from_le_bytes(cookie.0) == u64::from_le_bytes(expected.0),
             age,
         ) {
-            (true, 0) => CookieStatus::Current,
-            (true, 1..VALID_PERIOD_COUNT) => CookieStatus::Outdated,
+            (true, ..CURRENT_PERIOD_COUNT) => CookieStatus::Current,
+            (true, CURRENT_PERIOD_COUNT..VALID_PERIOD_COUNT) => CookieStatus::Outdated,
             _ => CookieStatus::Invalid,
         }
     }

@@ -6,8 +6,6 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use qlease_core::MonotonicTime;
-
 use super::directory::SessionDirectory;
 use super::mailbox::NoticePushes;
 use super::{DeliveryContext, Sender, SessionTable};
@@ -63,7 +61,7 @@ impl SessionTable {
             let holder_slots = Vec::from_iter(links.filter_map(|(_, link)| link.peer_slot));
             let grant_index = session.grant_index;
             drop(session);
-            let has_second_gateway = has_second_gateway(directory, now, &holder_slots);
+            let has_second_gateway = has_second_gateway(directory, context, &holder_slots);
             for &slot in &holder_slots {
                 let Some(mut holder) = directory.lock_slot(slot) else {
                     continue;
@@ -103,7 +101,7 @@ pub(super) fn review_notices(directory: &SessionDirectory, context: &mut Deliver
         .notice_reviews
         .pop_front_if(|(time, _)| *time <= now)
     {
-        if !has_second_gateway(directory, now, &holder_slots) {
+        if !has_second_gateway(directory, context, &holder_slots) {
             for mut holder in holder_slots
                 .iter()
                 .filter_map(|&slot| directory.lock_slot(slot))
@@ -118,14 +116,20 @@ pub(super) fn review_notices(directory: &SessionDirectory, context: &mut Deliver
 }
 
 /// The holders are a sample of the site. Another gateway works if it serves one, and none has left it.
+/// A removed holder shows nothing, because its syncs take turns at the gateways.
 fn has_second_gateway(
     directory: &SessionDirectory,
-    now: MonotonicTime,
+    context: &DeliveryContext,
     holder_slots: &[u32],
 ) -> bool {
     let holders = holder_slots
         .iter()
         .filter_map(|&slot| directory.lock_slot(slot));
-    let counts = holders.map(|holder| holder.mailbox.has_other_primary(now).map(u32::from));
+    let counts = holders.map(
+        |mut holder| match holder.check_grant(&context.catalog.site) {
+            Ok(None) => holder.mailbox.has_other_primary(context.now).map(u32::from),
+            _ => Some(0),
+        },
+    );
     counts.sum::<Option<u32>>() > Some(0)
 }

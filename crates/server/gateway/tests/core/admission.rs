@@ -33,7 +33,7 @@ fn unvalidated_source_gets_fewer_bytes_than_it_sent() {
 fn outdated_cookie_is_replaced_and_finally_expires() {
     let mut harness = Harness::with_grants();
     harness.renew_lease(&mut TestRobot::new(3)).unwrap();
-    for (duration_ms, expected) in [(600_000, Outcome::Lease), (3_000_000, Outcome::Cookie)] {
+    for (duration_ms, expected) in [(1_800_000, Outcome::Lease), (1_800_000, Outcome::Cookie)] {
         harness.advance_time(duration_ms);
         harness.send_attestations(ALL);
         let (outcome, messages) = send_lease_request(&mut harness);
