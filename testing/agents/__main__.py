@@ -23,7 +23,7 @@ DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS, RESTART_SLOWDOWN_MAX_S = 0.1, 2500, 5
 # The emulator agrees if each of these figures is within the relative or the absolute tolerance.
 TOLERANCES = {
     phases.FRAME_RATE_KEY: (0.1, 0),
-    "channel_mbit_s": (0.15, 0),
+    phases.BYTE_RATE_KEY: (0.1, 0),
     "degraded_percent": (0.3, 0.5),
 }
 
@@ -77,7 +77,7 @@ async def run_phases(
     results = {}
 
     async def run_phase(name: str, phase: Awaitable[Figures | None]) -> None:
-        results[name] = await phases.measure_phase(robots, phase)
+        results[name] = await phases.measure_phase(robots, phase, arguments.capacity_mbit_s)
         print_figures(name, results[name])
 
     contacts = asyncio.create_task(run_contacts(robots, arguments.seed, arguments.begin_contacts))

@@ -11,7 +11,7 @@ SERVER_HOST, NAT_HOST = "10.20.0.1", "10.20.0.2"
 GATEWAY_ADDRESSES = [(SERVER_HOST, 7500), (SERVER_HOST, 7501)]
 # The values of the emulator's `warehouse` preset.
 FRAME_OVERHEAD_US, QUEUE_MS = 100, 250
-ETHERNET_HEADER_BYTES, FRAME_BYTES_MAX = 14, 1300
+ETHERNET_HEADER_BYTES, FRAME_BYTES_MAX = 14, 1514
 
 
 def run_tool(command_line: str, script: str | None = None) -> str:
@@ -40,9 +40,14 @@ def add_rule(hook: str, rule: str) -> None:
     run_tool("nft --file -", f"table ip site {{ chain robots {{ {hook}; {rule}; }}; }}\n")
 
 
+def compute_overhead_bytes(capacity_mbit_s: float) -> int:
+    """Return the bytes that `limit_channel` charges for each frame besides its IP packet."""
+    return round(FRAME_OVERHEAD_US * capacity_mbit_s / 8)
+
+
 def limit_channel(capacity_mbit_s: float) -> None:
     """Pass packets from a robot and packets to a robot through one token bucket."""
-    overhead_bytes = round(FRAME_OVERHEAD_US * capacity_mbit_s / 8) - ETHERNET_HEADER_BYTES
+    overhead_bytes = compute_overhead_bytes(capacity_mbit_s) - ETHERNET_HEADER_BYTES
     redirect = "action mirred egress redirect dev radio"
     run_tool("ip link add radio up type ifb")
     script = f"""\

@@ -22,7 +22,7 @@ from agents.fleet import (
 Figures = dict[str, float]
 WARM_UP_S, STEADY_S, BURST_S, INCIDENT_S = 10, 6, 5, 12
 REVOKED_SHARE = 0.2
-FRAME_RATE_KEY = "radio_frames_per_robot_s"
+FRAME_RATE_KEY, BYTE_RATE_KEY = "radio_frames_per_robot_s", "radio_bytes_per_robot_s"
 
 # The replicas' defaults, and a bound on the duration of a run with its set-up.
 ATTESTATION_INTERVAL_S, CHAIN_DURATION_S, RUN_DURATION_MAX_S = 0.025, 60, 45
@@ -41,7 +41,9 @@ def wait_for_new_chains() -> None:
         time.sleep(remaining_s)
 
 
-async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -> Figures:
+async def measure_phase(
+    robots: list[Robot], phase: Awaitable[Figures | None], capacity_mbit_s: float
+) -> Figures:
     counts: Counter[str] = Counter()
     start_s, start_counts = read_clock_s(), network.read_channel_counts()
     checks = asyncio.create_task(count_checks(robots, counts))
@@ -49,7 +51,8 @@ async def measure_phase(robots: list[Robot], phase: Awaitable[Figures | None]) -
     checks.cancel()
     if channel := network.read_channel_counts() - start_counts:
         duration_s = read_clock_s() - start_s
-        figures["channel_mbit_s"] = channel["bytes"] * 8e-6 / duration_s
+        overhead_bytes = channel["packets"] * network.compute_overhead_bytes(capacity_mbit_s)
+        figures[BYTE_RATE_KEY] = (channel["bytes"] - overhead_bytes) / len(robots) / duration_s
         figures[FRAME_RATE_KEY] = channel["packets"] / len(robots) / duration_s
     for key in ("limited", "degraded", "conservative"):
         figures[f"{key}_percent"] = 100 * counts[key] / counts["eligible"]
@@ -127,11 +130,11 @@ count = {round(robot_count * REVOKED_SHARE)}
     wait_for_new_chains()
     deployment.run_qlease("sim run scenario.toml --report report.json")
     report = json.loads(Path("report.json").read_text())
-    phases = {}
-    for name, window in report["windows"].items():
-        overhead_bits = window[FRAME_RATE_KEY] * network.FRAME_OVERHEAD_US * capacity_mbit_s
-        robot_bits = 8 * window["radio_bytes_per_robot_s"] + overhead_bits
-        phases[name] = {"channel_mbit_s": robot_count * robot_bits / 1e6}
-        keys = FRAME_RATE_KEY, "limited_percent", "degraded_percent", "conservative_percent"
-        phases[name] |= {key: window[key] for key in keys}
-    return phases
+    keys = (
+        BYTE_RATE_KEY,
+        FRAME_RATE_KEY,
+        "limited_percent",
+        "degraded_percent",
+        "conservative_percent",
+    )
+    return {name: {key: window[key] for key in keys} for name, window in report["windows"].items()}
