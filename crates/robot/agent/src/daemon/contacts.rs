@@ -4,6 +4,7 @@
 //! no connection, so a client may connect for each call.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::time::Duration;
 
 use qlease_core::{MonotonicTime, RobotId};
@@ -34,8 +35,9 @@ pub(super) struct ConnectionId(pub(super) u64);
 /// The part of the agent that causes radio traffic. The daemon and the fleet simulator share it.
 #[derive(Default)]
 pub struct ContactTracker {
-    /// Sorted by robot ID.
     contacts: Vec<Contact>,
+    /// The result of [`compute_id_hint`] for each contact, so that a search reads few cache lines.
+    id_hints: Vec<u16>,
     /// No contact's `sensed_until` or pause is earlier.
     next_expiry: MonotonicTime,
     updated_at: MonotonicTime,
@@ -112,9 +114,7 @@ impl ContactTracker {
 
     /// Returns the core's handle of the contact with `robot_id`.
     pub fn get_handle(&self, robot_id: &RobotId) -> Result<PeerHandle, DistrustReason> {
-        let index = self
-            .find_index(robot_id)
-            .or(Err(DistrustReason::NoContact))?;
+        let index = self.find_index(robot_id).ok_or(DistrustReason::NoContact)?;
         Ok(self.contacts[index].handle)
     }
 
@@ -183,7 +183,7 @@ impl ContactTracker {
 
     /// Opens every contact again, with a `robot` that replaces the one that issued the handles.
     pub(super) fn restart_contacts(&mut self, robot: &mut Robot, now: MonotonicTime) {
-        self.contacts.retain_mut(|contact| {
+        self.retain_contacts(|contact| {
             contact.pause = Pause::Unplanned;
             let result = robot.open_contact(now, &contact.robot_id, contact.proximity);
             result.map(|handle| contact.handle = handle).is_ok()
@@ -228,9 +228,10 @@ impl ContactTracker {
         states
     }
 
-    fn find_index(&self, robot_id: &RobotId) -> Result<usize, usize> {
-        self.contacts
-            .binary_search_by(|contact| contact.robot_id.cmp(robot_id))
+    fn find_index(&self, robot_id: &RobotId) -> Option<usize> {
+        let hint = compute_id_hint(robot_id);
+        let mut entries = self.id_hints.iter().zip(&self.contacts);
+        entries.position(|(other, contact)| *other == hint && contact.robot_id == *robot_id)
     }
 
     /// Returns whether the sensed robot has a contact.
@@ -259,7 +260,7 @@ impl ContactTracker {
         proximity: Proximity,
     ) -> Result<&mut Contact, ContactError> {
         match self.find_index(robot_id) {
-            Ok(index) => {
+            Some(index) => {
                 let contact = &mut self.contacts[index];
                 let has_departed = (contact.proximity, proximity)
                     == (Proximity::Near, Proximity::Approaching)
@@ -291,10 +292,8 @@ impl ContactTracker {
                 }
                 Ok(contact)
             }
-            Err(_) if self.contacts.len() == CONTACT_COUNT_MAX => {
-                Err(ContactError::TooManyContacts)
-            }
-            Err(index) => {
+            None if self.contacts.len() == CONTACT_COUNT_MAX => Err(ContactError::TooManyContacts),
+            None => {
                 let contact = Contact {
                     handle: robot.open_contact(now, robot_id, proximity)?,
                     robot_id: robot_id.clone(),
@@ -305,8 +304,9 @@ impl ContactTracker {
                     named_at: now,
                     pause: Pause::Unplanned,
                 };
-                self.contacts.insert(index, contact);
-                Ok(&mut self.contacts[index])
+                self.id_hints.push(compute_id_hint(robot_id));
+                self.contacts.push(contact);
+                Ok(self.contacts.last_mut().expect("a contact was just added"))
             }
         }
     }
@@ -338,12 +338,28 @@ impl ContactTracker {
     }
 
     fn end_unused_contacts(&mut self, robot: &mut Robot) {
-        let is_unused =
-            |contact: &mut Contact| contact.owners.is_empty() && contact.sensed_until.is_none();
-        for contact in self.contacts.extract_if(.., is_unused) {
-            robot.end_contact(contact.handle);
+        self.retain_contacts(|contact| {
+            let is_used = !contact.owners.is_empty() || contact.sensed_until.is_some();
+            if !is_used {
+                robot.end_contact(contact.handle);
+            }
+            is_used
+        });
+    }
+
+    fn retain_contacts(&mut self, mut is_retained: impl FnMut(&mut Contact) -> bool) {
+        for index in (0..self.contacts.len()).rev() {
+            if !is_retained(&mut self.contacts[index]) {
+                self.contacts.swap_remove(index);
+                self.id_hints.swap_remove(index);
+            }
         }
     }
+}
+
+/// The hint only shortens a linear search, so collisions need no secret key.
+fn compute_id_hint(robot_id: &RobotId) -> u16 {
+    foldhash::fast::FixedState::default().hash_one(robot_id) as u16
 }
 
 fn build_peer_state(robot: &Robot, now: MonotonicTime, handle: PeerHandle) -> PeerState {

@@ -64,10 +64,13 @@ impl LimitCauses {
         now: MonotonicTime,
         robot_ids: impl Iterator<Item = Option<&'a RobotId>>,
     ) {
-        self.0.retain(|_, observation| {
-            observation.expiry = observation.expiry.min(now + OMITTED_LIFETIME);
-            now < observation.expiry
-        });
+        // An empty tree keeps its node, which every check would read.
+        if !self.0.is_empty() {
+            self.0.retain(|_, observation| {
+                observation.expiry = observation.expiry.min(now + OMITTED_LIFETIME);
+                now < observation.expiry
+            });
+        }
         for robot_id in robot_ids {
             self.record_cause(now, (get_neighbour_reason(robot_id), robot_id.cloned()));
         }

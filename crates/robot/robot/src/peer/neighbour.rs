@@ -65,6 +65,8 @@ pub(super) struct Notice {
     pub(super) received_at: WallTime,
 }
 
+/// A check reads only the first four fields, which this order keeps together.
+#[repr(C)]
 pub(super) struct Neighbour {
     /// Present while the application senses the peer.
     pub(super) contact: Option<Contact>,

@@ -6,6 +6,7 @@ use qlease_core::session::{
     FramePacer, PeerName, ProofItem, ProofKind, ProofSet, SYNC_PERIOD_MAX, Shedding, SyncItem,
 };
 use qlease_core::{GrantIndex, MonotonicTime};
+use smallvec::SmallVec;
 
 use super::cache::PeerCache;
 use super::neighbour::{AnswerKey, Neighbour, OutboundMessage, RequestState};
@@ -200,19 +201,23 @@ impl PeerSet {
     ) -> Vec<ProofItem> {
         let (now, cache) = (context.now, &self.cache);
         // All gateways share the budget of key exchanges, so a better rank at another one goes first.
+        let mut has_exchange = false;
         let other_exchange = self
             .neighbours
             .iter()
             .filter_map(|neighbour| {
                 let (rank, _) = neighbour.rank_exchange(cache)?;
+                has_exchange = true;
                 let request = neighbour.plan_request(context, cache)?;
                 (request.gateway != gateway && request.due_at <= now)
                     .then_some((rank, request.gateway))
             })
             .min();
-        let mut neighbours = Vec::from_iter(self.neighbours.iter_mut());
-        neighbours.sort_by_key(|neighbour| neighbour.rank_exchange(cache));
-        let mut proofs = Vec::new();
+        let mut neighbours: SmallVec<[_; 32]> = self.neighbours.iter_mut().collect();
+        if has_exchange {
+            neighbours.sort_by_key(|neighbour| neighbour.rank_exchange(cache));
+        }
+        let mut proofs = Vec::with_capacity(neighbours.len());
         for neighbour in neighbours {
             let answer = neighbour.mailboxes[gateway].due_answer.take();
             if context.traffic.get_shedding() >= neighbour.get_proof_shedding() {

@@ -104,11 +104,10 @@ impl Neighbour {
             }
         };
         let due_at = due_at.max(self.quiet_until.unwrap_or_default());
-        let exchange_gateway = context.traffic.get_exchange_gateway().filter(|&gateway| {
-            late_gateway.is_none()
-                && self.get_pair_key(cache).is_none()
-                && self.mailboxes[gateway].notice.is_none()
-        });
+        let exchange_gateway = (late_gateway.is_none() && self.get_pair_key(cache).is_none())
+            .then(|| context.traffic.get_exchange_gateway())
+            .flatten()
+            .filter(|&gateway| self.mailboxes[gateway].notice.is_none());
         let gateway = exchange_gateway.or_else(|| self.select_gateway(context, late_gateway))?;
         Some(PlannedRequest {
             due_at: match self.get_pair_key(cache) {
