@@ -38,7 +38,7 @@ fn assert_limits(reports: &[Report], key: &str, [steady_limit, burst_limit]: [f6
 }
 
 #[track_caller]
-fn assert_full_speed(reports: &[Report]) {
+pub(crate) fn assert_full_speed(reports: &[Report]) {
     assert_limits(reports, DEGRADED, [0.01, 0.1]);
     assert_limits(reports, P99, [300.0; 2]);
 }
@@ -65,7 +65,7 @@ fn dense_access_point_keeps_full_speed() {
     assert_full_speed(&run_seeds("dense", DENSE_RADIO, &resize_incident(250, 75)));
 }
 
-const SLOW_RADIO: &str = "network.radio.capacity_mbit_s = 6";
+pub(crate) const SLOW_RADIO: &str = "network.radio.capacity_mbit_s = 6";
 
 #[test]
 #[ignore = "takes over 10 s"]

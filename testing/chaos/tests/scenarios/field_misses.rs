@@ -10,7 +10,7 @@ use crate::harness::{Report, Scenario};
 
 /// Asserts that each figure in `limits` is at most its limit.
 #[track_caller]
-fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
+pub(crate) fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f64)]) {
     for &(path, limit) in limits {
         let (value, seed) = (report.get_number(path), report.get_number("seed"));
         assert!(

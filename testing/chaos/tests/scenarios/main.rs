@@ -15,6 +15,7 @@ mod harness;
 mod instruments;
 mod known_failures;
 mod latency;
+mod ml_dsa;
 mod motion;
 mod overload;
 mod radio_share;
