@@ -42,7 +42,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<TimeCertificate>(input)
         | check_round_trip::<EpochChange>(input)
         | check_round_trip::<qlease_core::epoch_preview::EpochPreview>(input)
-        | check_round_trip::<qlease_core::epoch_preview::ClosingKeys>(input)
+        | check_round_trip::<qlease_core::epoch_preview::ChangeOutline>(input)
         | check_round_trip::<(u8, Hello)>(input)
         | check_round_trip::<HandshakeReply>(input)
         | check_round_trip::<Sync>(input)

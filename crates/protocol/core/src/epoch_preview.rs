@@ -13,7 +13,10 @@ use rand_chacha::rand_core::{Rng, SeedableRng};
 
 use crate::bundle::REPLICA_COUNT_MAX;
 use crate::codec::read_bounded_vec;
-use crate::{Closing, Digest, EpochChange, ReplicaId, Signature, TrustBundle};
+use crate::{
+    Closing, Digest, EpochChange, PublicKey, ReplicaId, ReplicaKeys, Signature, SignatureSuite,
+    TrustBundle,
+};
 
 /// A closing whose signature is encrypted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -86,13 +89,13 @@ impl PreviewTag {
     }
 }
 
-/// Why [`ClosingKeys`] do not complete a preview.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PreviewError {
-    /// The epoch has changed in another way, such as the replacement of a replica.
-    OtherBundle,
-    /// The preview lacks the closings of the replicas in this bitmap, or has others for them.
-    MissingClosings(u16),
+/// The parts of an [`EpochChange`] that a robot needs in full.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MissingParts {
+    /// The bitmap of the replicas whose closings the preview lacks, or has for another bundle.
+    pub closing_mask: u16,
+    /// The bitmap of the next bundle's keys that the robot lacks. Each replica has two bits.
+    pub key_mask: u32,
 }
 
 impl EpochPreview {
@@ -104,71 +107,144 @@ impl EpochPreview {
         }
     }
 
-    /// Returns the unverified change that `keys` describe.
-    pub fn complete_change(&self, keys: ClosingKeys) -> Result<EpochChange, PreviewError> {
-        if keys.next_bundle_hash != self.next_bundle.compute_hash() {
-            return Err(PreviewError::OtherBundle);
-        }
-        let (mut closings, mut missing_mask) = (keys.closings, 0);
-        for (replica, key) in keys.keys {
+    /// Returns the unverified change of `bundle` that `outline` describes.
+    pub fn complete_change(
+        &self,
+        bundle: &TrustBundle,
+        outline: ChangeOutline,
+    ) -> Result<EpochChange, MissingParts> {
+        let (mut closings, mut missing) = (outline.closings, MissingParts::default());
+        for (replica, key) in outline.closing_keys {
             let sealed = self
                 .closings
                 .iter()
                 .find(|sealed| sealed.get_replica() == replica);
             match sealed.and_then(|sealed| sealed.unseal(key)) {
                 Some(closing) => closings.push(closing),
-                None => missing_mask |= to_bit(replica),
+                None => missing.closing_mask |= to_bit(replica),
             }
         }
-        if missing_mask != 0 {
-            return Err(PreviewError::MissingClosings(missing_mask));
+        let held_keys = self.next_bundle.replicas.iter().chain(&bundle.replicas);
+        let held_keys = held_keys.flat_map(|keys| [&keys.identity_key, &keys.attestation_key]);
+        let held_keys = Vec::from_iter(held_keys.map(|key| (KeyEntry::from_hash(key), key)));
+        let mut resolve_key = |index: u32, entry: KeyEntry| {
+            let key = match entry {
+                KeyEntry::Key(key) => Some(key),
+                KeyEntry::Hash(_) => held_keys
+                    .iter()
+                    .find(|(hash, _)| *hash == entry)
+                    .map(|(_, key)| (*key).clone()),
+            };
+            missing.key_mask |= u32::from(key.is_none()) << index;
+            key
+        };
+        let replicas = (0..)
+            .zip(outline.replicas)
+            .filter_map(|(index, [first, second])| {
+                let keys = (
+                    resolve_key(2 * index, first),
+                    resolve_key(2 * index + 1, second),
+                );
+                Some(ReplicaKeys {
+                    identity_key: keys.0?,
+                    attestation_key: keys.1?,
+                })
+            });
+        let next_bundle = TrustBundle {
+            cluster: bundle.cluster,
+            epoch: bundle.epoch.next(),
+            suite: outline.suite,
+            timing: bundle.timing,
+            replicas: replicas.collect(),
+        };
+        if missing != MissingParts::default() {
+            return Err(missing);
         }
         Ok(EpochChange {
-            next_bundle: self.next_bundle.clone(),
+            next_bundle,
             closings,
         })
     }
 }
 
-/// What the holder of an [`EpochPreview`] lacks of an [`EpochChange`].
+/// What the holder of an [`EpochPreview`] lacks of an [`EpochChange`]. The preview has most keys of the
+/// next bundle even if a replica is replaced.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ClosingKeys {
-    next_bundle_hash: Digest,
+pub struct ChangeOutline {
+    suite: SignatureSuite,
+    /// The identity key and the attestation key of each replica.
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, REPLICA_COUNT_MAX>")]
-    keys: Vec<(ReplicaId, Digest)>,
+    replicas: Vec<[KeyEntry; 2]>,
+    #[borsh(deserialize_with = "read_bounded_vec::<_, _, REPLICA_COUNT_MAX>")]
+    closing_keys: Vec<(ReplicaId, Digest)>,
     #[borsh(deserialize_with = "read_bounded_vec::<_, _, REPLICA_COUNT_MAX>")]
     closings: Vec<Closing>,
 }
 
-impl ClosingKeys {
-    /// Creates both the key and a copy of each closing of `change`, for [`Self::select_closings`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum KeyEntry {
+    /// The start of the key's fingerprint. A collision makes the closings invalid, and costs the whole change.
+    Hash([u8; 8]),
+    Key(PublicKey),
+}
+
+impl KeyEntry {
+    fn from_hash(key: &PublicKey) -> Self {
+        Self::Hash(key.compute_fingerprint().get_prefix())
+    }
+}
+
+/// Both forms of every part of an [`EpochChange`], so that a request costs no hash.
+#[derive(Debug)]
+pub struct OutlineSource {
+    change: EpochChange,
+    short_outline: ChangeOutline,
+}
+
+impl OutlineSource {
+    /// Computes the hashes of `change`.
     pub fn new(change: EpochChange) -> Self {
-        let closings = change.closings.iter();
-        Self {
-            next_bundle_hash: change.next_bundle.compute_hash(),
-            keys: closings
+        let (replicas, closings) = (change.next_bundle.replicas.iter(), change.closings.iter());
+        let short_outline = ChangeOutline {
+            suite: change.next_bundle.suite,
+            replicas: replicas
+                .map(|keys| [&keys.identity_key, &keys.attestation_key].map(KeyEntry::from_hash))
+                .collect(),
+            closing_keys: closings
                 .map(|closing| (closing.replica, compute_key(closing)))
                 .collect(),
-            closings: change.closings,
+            closings: Vec::new(),
+        };
+        Self {
+            change,
+            short_outline,
         }
     }
 
-    /// Returns the closings of the replicas in the bitmap `missing_mask`, and the keys of the others.
-    #[must_use]
-    pub fn select_closings(&self, missing_mask: u16) -> Self {
-        let is_missing = |replica| missing_mask & to_bit(replica) != 0;
-        let (keys, closings) = (self.keys.iter(), self.closings.iter());
-        Self {
-            next_bundle_hash: self.next_bundle_hash,
-            keys: keys
-                .filter(|(replica, _)| !is_missing(*replica))
-                .copied()
-                .collect(),
-            closings: closings
+    /// Creates the outline that has the `missing` parts in full.
+    pub fn create_outline(&self, missing: MissingParts) -> ChangeOutline {
+        let mut outline = self.short_outline.clone();
+        let is_missing = |replica| missing.closing_mask & to_bit(replica) != 0;
+        outline
+            .closing_keys
+            .retain(|(replica, _)| !is_missing(*replica));
+        let closings = self.change.closings.iter();
+        outline.closings.extend(
+            closings
                 .filter(|closing| is_missing(closing.replica))
-                .cloned()
-                .collect(),
+                .cloned(),
+        );
+        let replicas = self.change.next_bundle.replicas.iter();
+        let keys = replicas.flat_map(|keys| [&keys.identity_key, &keys.attestation_key]);
+        for ((index, entry), key) in (0..u32::BITS)
+            .zip(outline.replicas.as_flattened_mut())
+            .zip(keys)
+        {
+            if missing.key_mask >> index & 1 == 1 {
+                *entry = KeyEntry::Key(key.clone());
+            }
         }
+        outline
     }
 }
 

@@ -102,11 +102,8 @@ pub enum Query {
     EpochChange,
     /// A document, for which [`Request::epoch`] is ignored.
     Document(DocumentQuery),
-    /// The [`ClosingKeys`](crate::epoch_preview::ClosingKeys) of the change that closes [`Request::epoch`].
-    ClosingKeys {
-        /// The bitmap of the replicas whose closings the robot needs in full.
-        missing_mask: u16,
-    },
+    /// The [`ChangeOutline`](crate::epoch_preview::ChangeOutline) of the change that closes [`Request::epoch`].
+    ChangeOutline(crate::epoch_preview::MissingParts),
 }
 
 /// The parts of a lease that a robot already holds.
@@ -171,7 +168,7 @@ pub struct Summary {
     /// anchor here, with index 0, until it has a value.
     #[borsh(serialize_with = "write_list", deserialize_with = "read_list")]
     pub links: Vec<(ReplicaId, ChainExtension)>,
-    /// The payload of the last fragment of a lease update, a time certificate or closing keys, if it is selected and has at most
+    /// The payload of the last fragment of a lease update, a time certificate or a change outline, if it is selected and has at most
     /// [`INLINE_FRAGMENT_SIZE_MAX`] bytes. It then needs no frame of its own.
     #[borsh(serialize_with = "write_bytes", deserialize_with = "read_bytes")]
     pub last_fragment: Vec<u8>,

@@ -79,7 +79,7 @@ pub(crate) struct RenewalClient {
     /// Whether the last object was an epoch change.
     is_following_epochs: bool,
     epoch_preview: Option<Arc<EpochPreview>>,
-    /// Whether the robot has requested closing keys since its last lease.
+    /// Whether the robot has requested an outline since its last lease.
     has_tried_preview: bool,
     /// The recent minimum of monotonic arrival time minus signed time. A lease's excess over it
     /// is its staleness, whatever the robot's wall clock says.
@@ -346,11 +346,11 @@ impl RenewalClient {
             Some(Outcome::Refused(reason)) => {
                 if transfer.is_optional {
                     self.transfers.swap_remove(transfer_index);
-                } else if matches!(transfer.get_query(), Query::ClosingKeys { .. })
+                } else if matches!(transfer.get_query(), Query::ChangeOutline(_))
                     && (transfer.has_every_gateway_refused()
                         || now.monotonic >= transfer.get_start_time() + BACKUP_DELAY)
                 {
-                    self.abandon_closing_keys(now.monotonic);
+                    self.abandon_outline(now.monotonic);
                 }
                 self.handle_refusal(now.monotonic, reason);
             }
@@ -489,8 +489,8 @@ impl RenewalClient {
                 let change = codec::decode(&object.bytes, OBJECT_SIZE_MAX)?;
                 self.enter_next_epoch(now.monotonic, outbox, change)?;
             }
-            &Query::ClosingKeys { missing_mask } => {
-                self.handle_closing_keys(now.monotonic, outbox, missing_mask, &object.bytes);
+            &Query::ChangeOutline(missing) => {
+                self.handle_outline(now.monotonic, outbox, missing, &object.bytes);
             }
         }
         Ok(None)
@@ -617,12 +617,11 @@ fn is_lease_transfer(transfer: &Transfer) -> bool {
 fn compute_transfer_deadline(transfer: &Transfer) -> MonotonicTime {
     match transfer.get_query() {
         Query::Lease(_) => MonotonicTime::MAX,
-        Query::EpochChange if transfer.has_fragments() => {
+        Query::EpochChange | Query::ChangeOutline(_) if transfer.has_fragments() => {
             transfer.get_start_time() + EPOCH_DOWNLOAD_TIMEOUT
         }
-        Query::Time { .. }
-        | Query::EpochChange
-        | Query::ClosingKeys { .. }
-        | Query::Document(_) => transfer.get_start_time() + AUXILIARY_TRANSFER_TIMEOUT,
+        Query::Time { .. } | Query::EpochChange | Query::ChangeOutline(_) | Query::Document(_) => {
+            transfer.get_start_time() + AUXILIARY_TRANSFER_TIMEOUT
+        }
     }
 }

@@ -357,7 +357,11 @@ impl Transfer {
     /// Returns whether the transfer is one of a whole site's downloads of an epoch change that have
     /// filled the channel. They take seconds, and the usual retries would leave no room for them.
     fn is_bulk_download(&self, channel: &Channel) -> bool {
-        self.query == Query::EpochChange && channel.traffic.get_shedding() >= Shedding::ExtraSyncs
+        let is_large = match self.query {
+            Query::ChangeOutline(missing) => missing != Default::default(),
+            _ => self.query == Query::EpochChange,
+        };
+        is_large && channel.traffic.get_shedding() >= Shedding::ExtraSyncs
     }
 
     /// Returns whether a retry to `gateway` selects its missing fragments. That is small, so it needs no reply.

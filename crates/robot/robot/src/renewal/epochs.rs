@@ -2,7 +2,7 @@
 
 use alloc::sync::Arc;
 
-use qlease_core::epoch_preview::{EpochPreview, PreviewError};
+use qlease_core::epoch_preview::{EpochPreview, MissingParts};
 use qlease_core::radio::{OBJECT_SIZE_MAX, Query};
 use qlease_core::{EpochChange, MonotonicTime, codec};
 
@@ -11,7 +11,7 @@ use crate::event::Outbox;
 use crate::{Event, ObjectError};
 
 pub(super) fn is_epoch_query(query: &Query) -> bool {
-    matches!(query, Query::EpochChange | Query::ClosingKeys { .. })
+    matches!(query, Query::EpochChange | Query::ChangeOutline(_))
 }
 
 impl RenewalClient {
@@ -29,39 +29,42 @@ impl RenewalClient {
         let preview = self.epoch_preview.as_ref();
         let has_preview = preview.is_some_and(|preview| preview.next_bundle.epoch == next_epoch);
         let query = if has_preview && !core::mem::replace(&mut self.has_tried_preview, true) {
-            Query::ClosingKeys { missing_mask: 0 }
+            Query::ChangeOutline(MissingParts::default())
         } else {
             Query::EpochChange
         };
         self.start_transfer(now, query);
     }
 
-    /// Continues with the whole change, because a gateway has no keys for the preview.
-    pub(super) fn abandon_closing_keys(&mut self, now: MonotonicTime) {
+    /// Continues with the whole change, because a gateway has no outline for the preview.
+    pub(super) fn abandon_outline(&mut self, now: MonotonicTime) {
         self.transfers
             .retain(|transfer| !is_epoch_query(transfer.get_query()));
         self.start_transfer(now, Query::EpochChange);
     }
 
-    pub(super) fn handle_closing_keys(
+    pub(super) fn handle_outline(
         &mut self,
         now: MonotonicTime,
         outbox: &mut Outbox,
-        requested_mask: u16,
+        requested: MissingParts,
         object: &[u8],
     ) {
-        let keys = codec::decode(object, OBJECT_SIZE_MAX).ok();
-        let result = keys.zip(self.epoch_preview.as_ref());
-        match result.map(|(keys, preview)| preview.complete_change(keys)) {
-            Some(Err(PreviewError::MissingClosings(missing_mask))) if requested_mask == 0 => {
-                self.start_transfer(now, Query::ClosingKeys { missing_mask });
+        let (outline, bundle) = (
+            codec::decode(object, OBJECT_SIZE_MAX).ok(),
+            self.verifier.get_bundle(),
+        );
+        let result = outline.zip(self.epoch_preview.as_ref());
+        match result.map(|(outline, preview)| preview.complete_change(bundle, outline)) {
+            Some(Err(missing)) if requested == MissingParts::default() => {
+                self.start_transfer(now, Query::ChangeOutline(missing));
             }
             Some(Ok(change)) => {
                 if self.enter_next_epoch(now, outbox, change).is_err() {
-                    self.abandon_closing_keys(now);
+                    self.abandon_outline(now);
                 }
             }
-            Some(Err(_)) | None => self.abandon_closing_keys(now),
+            Some(Err(_)) | None => self.abandon_outline(now),
         }
     }
 

@@ -48,13 +48,23 @@ fn robot_downloads_only_the_closings_that_two_replicas_have_falsified() {
         preview.closings[0] = SealedClosing::new(&false_closings[0]);
         preview.closings.pop();
     });
-    assert_eq!(fragment_count, 3 + CERTIFICATE_COUNT);
+    assert_eq!(fragment_count, 4 + CERTIFICATE_COUNT);
 }
 
 #[test]
 fn r11_preview_of_another_bundle_is_not_adopted() {
     let fragment_count = count_fragments(|preview| preview.next_bundle.replicas.swap(0, 1));
-    assert_eq!(fragment_count, CHANGE_COUNT + CERTIFICATE_COUNT);
+    assert_eq!(fragment_count, CERTIFICATE_COUNT);
+}
+
+#[test]
+fn replacement_needs_only_the_closings_and_the_new_key() {
+    let other = TestCluster::new(9).advance_epoch();
+    let fragment_count = count_fragments(|preview| {
+        preview.next_bundle.replicas[3] = other.next_bundle.replicas[3].clone();
+        preview.closings = other.closings.iter().map(SealedClosing::new).collect();
+    });
+    assert_eq!(fragment_count, 9 + CERTIFICATE_COUNT);
 }
 
 #[test]

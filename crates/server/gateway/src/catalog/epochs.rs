@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use qlease_core::epoch_preview::ClosingKeys;
+use qlease_core::epoch_preview::OutlineSource;
 use qlease_core::radio::{ObjectId, Selection};
 use qlease_core::{Epoch, ReplicaId, TrustBundle};
 
@@ -16,7 +16,7 @@ use qlease_core::{Epoch, ReplicaId, TrustBundle};
 pub(crate) struct EpochHistory {
     current_bundle: Arc<TrustBundle>,
     /// Those of the change that led to `current_bundle`, if this process has seen it.
-    closing_keys: Option<ClosingKeys>,
+    outlines: Option<OutlineSource>,
     copies: BTreeMap<Epoch, BTreeMap<ObjectId, Vec<u8>>>,
     /// The oldest epoch whose change a robot has requested without result, or `u32::MAX`.
     missing_epoch: AtomicU32,
@@ -26,7 +26,7 @@ impl EpochHistory {
     pub(super) fn new(configured_bundle: TrustBundle) -> Self {
         Self {
             current_bundle: Arc::new(configured_bundle),
-            closing_keys: None,
+            outlines: None,
             copies: BTreeMap::new(),
             missing_epoch: AtomicU32::new(u32::MAX),
         }
@@ -62,9 +62,9 @@ impl EpochHistory {
         Some((*object_id, encoded))
     }
 
-    pub(crate) fn find_closing_keys(&self, closed_epoch: Epoch) -> Option<&ClosingKeys> {
+    pub(crate) fn find_outlines(&self, closed_epoch: Epoch) -> Option<&OutlineSource> {
         let is_latest = closed_epoch.next() == self.get_current_epoch();
-        self.closing_keys.as_ref().filter(|_| is_latest)
+        self.outlines.as_ref().filter(|_| is_latest)
     }
 
     /// Returns the oldest closed epoch whose change has been requested since the last call, and is missing.
@@ -80,7 +80,7 @@ impl EpochHistory {
 
     pub(super) fn close_current_epoch(&mut self, next_bundle: TrustBundle, encoded: Vec<u8>) {
         let change = qlease_core::codec::decode(&encoded, encoded.len());
-        self.closing_keys = change.ok().map(ClosingKeys::new);
+        self.outlines = change.ok().map(OutlineSource::new);
         self.insert_verified_change(self.get_current_epoch(), encoded);
         self.current_bundle = Arc::new(next_bundle);
     }

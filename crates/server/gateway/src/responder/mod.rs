@@ -334,16 +334,12 @@ impl Responder {
             Query::Document(query) => {
                 documents::serve_document(catalog, *query, reply, outbox).map(|_| None)
             }
-            &Query::ClosingKeys { missing_mask } => {
-                let keys = catalog.epochs.find_closing_keys(request.epoch);
-                let keys = keys
+            &Query::ChangeOutline(missing) => {
+                let source = catalog.epochs.find_outlines(request.epoch);
+                let outline = source
                     .ok_or(RefusalReason::NotReady)?
-                    .select_closings(missing_mask);
-                reply.send_inline_object(
-                    missing_mask.into(),
-                    &qlease_core::codec::encode(&keys),
-                    outbox,
-                )?;
+                    .create_outline(missing);
+                reply.send_inline_object(0, &qlease_core::codec::encode(&outline), outbox)?;
                 Ok(None)
             }
             Query::EpochChange => {
