@@ -133,10 +133,13 @@ fn create_contact_sample(node: Node, index: usize) -> Option<Vec<u8>> {
         datagram = key.encode_request(header, &body);
     } else {
         key.encode_reply(
-            &SessionReply::ContactsStored(ContactAcknowledgement {
-                report_id: 1,
-                synced_bits: u16::MAX,
-            }),
+            &SessionReply::ContactsStored {
+                directory_version: 0,
+                acknowledgement: ContactAcknowledgement {
+                    report_id: 1,
+                    synced_bits: u16::MAX,
+                },
+            },
             &mut datagram,
         );
     }

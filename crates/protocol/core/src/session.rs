@@ -65,5 +65,10 @@ pub enum SessionReply {
     /// The reply to a sync, or a push.
     Delivery(Delivery) = DELIVERY_TYPE,
     /// The gateway has a [`ContactReport`].
-    ContactsStored(crate::exposure::ContactAcknowledgement) = 0x5c,
+    ContactsStored {
+        /// Which reports it has.
+        acknowledgement: crate::exposure::ContactAcknowledgement,
+        /// The version of its gateway directory, so that robots need not ask for that.
+        directory_version: u64,
+    } = 0x5c,
 }

@@ -14,6 +14,7 @@ use qlease_core::epoch_preview::EpochPreview;
 use qlease_core::radio::OBJECT_SIZE_MAX;
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
 use qlease_core::site_policy::CONSERVATIVE_SPEED_RANGE_MM_S;
+use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneTable};
 use qlease_core::{Digest, GrantTable, RobotId, TrustBundle, codec};
 use qlease_robot::{PairKeyRecord, RobotKey};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ const SITE_MAP_FILE_NAME: &str = "site-map.bin";
 const PILOT_END_FILE_NAME: &str = "pilot-ended";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
+const ZONE_TABLE_FILE_NAME: &str = "zone-table.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// The largest map with its format version.
@@ -142,6 +144,16 @@ impl StateDirectory {
     pub(crate) fn write_epoch_preview(&self, preview: &EpochPreview) -> Result<(), ConfigError> {
         let path = self.path.join(EPOCH_PREVIEW_FILE_NAME);
         write_file(&path, &codec::encode(preview), FileAccess::Private)
+    }
+
+    /// Reads the last zone table, whose signatures are still to be verified.
+    pub(crate) fn read_zone_table(&self) -> Result<Option<ZoneTable>, ConfigError> {
+        self.read_value(ZONE_TABLE_FILE_NAME, ZONE_TABLE_SIZE_MAX, codec::decode)
+    }
+
+    pub(crate) fn write_zone_table(&self, table: &ZoneTable) -> Result<(), ConfigError> {
+        let path = self.path.join(ZONE_TABLE_FILE_NAME);
+        write_file(&path, &codec::encode(table), FileAccess::Private)
     }
 
     pub(crate) fn write_site_map(&self, map: &SiteMap) -> Result<(), ConfigError> {

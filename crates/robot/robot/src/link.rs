@@ -32,6 +32,8 @@ pub(crate) struct GatewayLink {
     pub(crate) cookie: Cookie,
     pub(crate) session: LinkSession,
     pub(crate) path: PathProbe,
+    /// When the gateway last stated the version of its directory, and that version.
+    pub(crate) directory_claim: Option<(MonotonicTime, u64)>,
     instance_id: u32,
     /// The ID of every hello. It identifies the gateway and excludes off-path senders.
     pub(crate) hello_request_id: u32,
@@ -86,6 +88,7 @@ impl GatewayLink {
             instance_id: u32::from_le_bytes(request_id_seed.get_prefix()),
             session: LinkSession::default(),
             path: PathProbe::default(),
+            directory_claim: None,
             address,
             cookie: Cookie::default(),
             last_request_id: None,

@@ -301,7 +301,7 @@ pub(super) struct Agent {
     latest_check: LatestCheck,
     pub(super) scans: ScanState,
     pub(super) tracker: ContactTracker,
-    zone_names: ZoneNames,
+    pub(super) zone_names: ZoneNames,
     pub(super) site_map: SiteMapCache,
     pub(super) epoch_preview: PreviewCache,
     reporter: MotionReporter,

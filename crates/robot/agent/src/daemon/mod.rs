@@ -128,6 +128,10 @@ async fn run_daemon(
             tracing::warn!(%error, "cannot read the site's map, so it will be downloaded")
         }
     }
+    agent.lock().zone_names.stored = state.read_zone_table().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read the zone table, so it will be downloaded");
+        None
+    });
     agent.lock().load_epoch_preview(&state);
     let (resolvers, resolver_updates) = mpsc::unbounded_channel();
     let setup_relay = (address.port() != 0).then(|| relay.clone());

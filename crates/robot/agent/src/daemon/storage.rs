@@ -1,4 +1,4 @@
-//! Stores the newest epoch, the preview of the next, the pair keys, and the site's grant table, map and conservative speed.
+//! Stores the newest epoch, the preview of the next, the pair keys, and the site's grant table, zone table, map and conservative speed.
 //!
 //! After a change of a replica or of the suite, the agent reads no datagram until the new bundle is stored, so
 //! that no restart returns to one that it has stopped trusting (R11). Otherwise a faulty disk delays no renewal.
@@ -12,6 +12,7 @@ use qlease_config::ConfigError;
 use qlease_config::file::check_write_access;
 use qlease_core::epoch_preview::{EpochPreview, PreviewTag};
 use qlease_core::site_map::SiteMap;
+use qlease_core::zone_names::ZoneTable;
 use qlease_core::{Digest, GrantTable, MonotonicTime, TrustBundle};
 use qlease_robot::PairKeyRecord;
 
@@ -62,6 +63,7 @@ struct Snapshot {
     has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
     grant_table: Option<GrantTable>,
+    zone_table: Option<ZoneTable>,
     site_map: Option<(Digest, Arc<SiteMap>)>,
     epoch_preview: Option<(PreviewTag, Arc<EpochPreview>)>,
     policy_speed_mm_s: Option<u16>,
@@ -182,6 +184,12 @@ impl StateWriter {
             self.directory.write_site_map(map)?;
             self.stored.site_map = current.site_map;
         }
+        if let Some(table) = &current.zone_table
+            && current.zone_table != self.stored.zone_table
+        {
+            self.directory.write_zone_table(table)?;
+            self.stored.zone_table = current.zone_table;
+        }
         if let Some((tag, preview)) = &current.epoch_preview
             && self.stored.epoch_preview.as_ref().map(|(tag, _)| tag) != Some(tag)
         {
@@ -206,6 +214,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
     let agent = agent.lock();
     let robot = &agent.robot;
     Snapshot {
+        zone_table: agent.zone_names.get_signed_table().cloned(),
         site_map: agent.site_map.held.clone(),
         epoch_preview: agent.epoch_preview.held.clone(),
         policy_speed_mm_s: agent.policy_speed_mm_s,

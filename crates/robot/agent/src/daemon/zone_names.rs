@@ -55,6 +55,8 @@ impl<'a> RobotState<'a> {
 
 pub(super) struct ZoneNames {
     table: Option<VerifiedTable>,
+    /// The table of the state directory, until the first lease shows the current epoch.
+    pub(super) stored: Option<ZoneTable>,
     pub(super) downloader: Downloader,
     /// Whether the current attempt also accepts a table of the held length.
     is_renewal: bool,
@@ -80,6 +82,7 @@ impl ZoneNames {
     pub(super) fn new(random_value: u32) -> Self {
         Self {
             table: None,
+            stored: None,
             downloader: Downloader::new(random_value),
             is_renewal: false,
             renewal_delay: RENEWAL_INTERVAL.mul_f64(f64::from(random_value) / f64::from(u32::MAX)),
@@ -95,6 +98,12 @@ impl ZoneNames {
     ) -> Option<&Arc<[Digest]>> {
         let table = self.table.as_ref()?;
         ((table.cluster, table.site) == (cluster, site)).then_some(&table.name_hashes)
+    }
+
+    /// Returns the table to store.
+    pub(super) fn get_signed_table(&self) -> Option<&ZoneTable> {
+        let verified = self.table.as_ref().and_then(|table| table.signed.as_ref());
+        verified.map(|(table, _)| table).or(self.stored.as_ref())
     }
 
     /// Looks for a longer table, because a client named a zone that may be new.
@@ -119,6 +128,7 @@ impl ZoneNames {
     ) -> Option<DocumentRequest> {
         self.follow_epoch(now, robot);
         robot.lease_deadline?;
+        self.install_stored_table(now, robot);
         if !self.downloader.has_attempt() {
             let is_needed = self.get_zone_count(robot) < Some(robot.granted_zone_count)
                 || now < self.refresh_until;
@@ -142,7 +152,9 @@ impl ZoneNames {
     ) {
         if robot.lease_deadline.is_some()
             && let Some(bytes) = self.downloader.handle_reply(now, message)
-            && let Err(error) = self.install_table(robot, &bytes)
+            && let Err(error) = codec::decode(&bytes, ZONE_TABLE_SIZE_MAX)
+                .map_err(Into::into)
+                .and_then(|table| self.install_table(robot, table))
         {
             tracing::warn!(%error, "gateway sent an invalid zone table");
             self.downloader.end_attempt(now);
@@ -189,12 +201,25 @@ impl ZoneNames {
             .map_or(0, |count| count + usize::from(!self.is_renewal))
     }
 
+    /// Uses the stored table if enough of its signers remain. One of another site or cluster has none.
+    fn install_stored_table(&mut self, now: MonotonicTime, robot: &RobotState) {
+        let Some(mut stored) = self.stored.take() else {
+            return;
+        };
+        stored.remove_invalid_signatures(robot.bundle, robot.site);
+        let has_spare = stored.signatures.len() > robot.bundle.get_fault_count_max() + 1;
+        if self.install_table(robot, stored).is_ok()
+            && let Some(table) = &mut self.table
+        {
+            table.renewal_time = (!has_spare).then(|| now + self.renewal_delay);
+        }
+    }
+
     fn install_table(
         &mut self,
         robot: &RobotState,
-        bytes: &[u8],
+        table: ZoneTable,
     ) -> Result<(), Box<dyn std::error::Error>> {
-        let table: ZoneTable = codec::decode(bytes, ZONE_TABLE_SIZE_MAX)?;
         let zone_count = table.name_hashes.len();
         if zone_count < self.compute_zone_count_min(robot) {
             return Err(format!("table has {zone_count} zones, expected more").into());

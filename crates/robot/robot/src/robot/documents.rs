@@ -3,11 +3,12 @@
 use alloc::sync::Arc;
 use core::net::SocketAddr;
 
-use qlease_core::SitePolicy;
 use qlease_core::epoch_preview::EpochPreview;
+use qlease_core::exposure::CONTACT_REPORT_INTERVAL;
 use qlease_core::radio::Query;
 use qlease_core::radio::{DocumentQuery, FragmentSize, Request, Selection};
 use qlease_core::session::SessionRequest;
+use qlease_core::{MonotonicTime, SitePolicy};
 
 use crate::{Robot, TrafficClass};
 
@@ -15,6 +16,19 @@ impl Robot {
     /// Returns the site's policy in the newest lease, which may have expired.
     pub fn get_site_policy(&self) -> Option<&SitePolicy> {
         self.renewal.get_site_policy()
+    }
+
+    /// Returns the highest version of the gateway directory that any gateway claims to have, or `None` unless
+    /// one has acknowledged the latest contact report.
+    pub fn get_directory_version(&self, now: MonotonicTime) -> Option<u64> {
+        let claims = self
+            .renewal
+            .channel
+            .links
+            .iter()
+            .filter_map(|link| link.directory_claim);
+        let recent = claims.filter(|(time, _)| now < *time + CONTACT_REPORT_INTERVAL * 7 / 6);
+        recent.map(|(_, version)| version).max()
     }
 
     /// Sets the unverified preview of the next key rotation, which then costs about 200 bytes.

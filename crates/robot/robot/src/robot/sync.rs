@@ -123,8 +123,13 @@ impl Robot {
         }
         self.update_open_gateways();
         match reply? {
-            SessionReply::ContactsStored(acknowledgement) => {
-                let address = self.renewal.channel.links[gateway].address;
+            SessionReply::ContactsStored {
+                acknowledgement,
+                directory_version,
+            } => {
+                let link = &mut self.renewal.channel.links[gateway];
+                link.directory_claim = Some((now.monotonic, directory_version));
+                let address = link.address;
                 self.contact_log
                     .handle_acknowledgement(address, acknowledgement);
             }

@@ -148,3 +148,15 @@ fn every_gateway_gets_all_256_contacts_of_an_interval() {
         }
     }
 }
+
+#[test]
+fn directory_version_is_known_only_while_reports_are_acknowledged() {
+    let mut fleet = Fleet::boot(1);
+    let get_version = |fleet: &Fleet| fleet.robots[0].get_directory_version(fleet.now);
+    assert_eq!(get_version(&fleet), None);
+    fleet.run_for(35_000);
+    fleet.run_steps(70_000, |fleet| assert_eq!(get_version(fleet), Some(0)));
+    fleet.filter = Box::new(|datagram| !is_contact_report(datagram));
+    fleet.run_for(36_000);
+    assert_eq!(get_version(&fleet), None);
+}

@@ -109,7 +109,7 @@ impl Responder {
                 route_count,
                 outbox,
                 |responder, outbox| {
-                    responder.store_contacts(now, &sender, report, outbox);
+                    responder.store_contacts(now, catalog, &sender, report, outbox);
                     Outcome::Status
                 },
             ),
@@ -119,6 +119,7 @@ impl Responder {
     fn store_contacts(
         &self,
         now: MonotonicTime,
+        catalog: &Catalog,
         sender: &Sender,
         report: ContactReport,
         outbox: &mut Outbox,
@@ -131,7 +132,10 @@ impl Responder {
                     .contact_history
                     .store_report(now, &sender.robot, report)
         {
-            let reply = SessionReply::ContactsStored(acknowledgement);
+            let reply = SessionReply::ContactsStored {
+                acknowledgement,
+                directory_version: catalog.documents.directory.version,
+            };
             table.sessions.send_reply(sender, &reply, outbox);
         }
     }

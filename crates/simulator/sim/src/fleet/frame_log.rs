@@ -73,7 +73,7 @@ impl Content {
             DatagramType::read(datagram),
         ) {
             (Ok(SessionReply::Delivery(delivery)), _) => Self::from_delivery(&delivery),
-            (Ok(SessionReply::ContactsStored(_)), _) => Self::from_kind("ContactsStored"),
+            (Ok(SessionReply::ContactsStored { .. }), _) => Self::from_kind("ContactsStored"),
             (Err(_), Some(datagram_type)) => Self::from_kind(&format!("{datagram_type:?}")),
             (Err(_), None) => Self::from_kind("Invalid"),
         }

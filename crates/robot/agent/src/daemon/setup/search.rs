@@ -27,7 +27,7 @@ use crate::request_socket::SocketRelay;
 use crate::store::generate_integer;
 use crate::{AgentConfig, GatewayResolver, JoinState, join};
 
-/// The mean interval between lookups with a lease. Each costs two small frames for each gateway.
+/// The least mean interval between lookups with a lease. Each costs two small frames for each gateway.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(20);
 /// How long replaced gateways stay in use. Key proofs need a common gateway, and a neighbour learns
 /// the new directory up to 30 s later, or 60 s after a failed download.
@@ -111,7 +111,7 @@ impl SiteSearch {
             (self.last_lease_time, self.retry, self.search) =
                 (now, Backoff::default(), Backoff::default());
             self.switch_error = None;
-            if now >= self.lookup_time {
+            if now >= self.lookup_time && self.needs_lookup(task, now) {
                 self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
                 // The join request of an enrolled robot removes itself from the gateways.
                 let current = task.site_state.list_current_gateways(&task.config);
@@ -163,6 +163,15 @@ impl SiteSearch {
         if is_search_needed && self.search.start_attempt(now, SEARCH_INTERVAL_MAX) {
             self.search_other_sites(task).await;
         }
+    }
+
+    /// Returns whether a robot with a lease may learn anything from a lookup.
+    fn needs_lookup(&self, task: &SetupTask<'_>, now: MonotonicTime) -> bool {
+        let claimed_version = task.agent.lock().robot.get_directory_version(now);
+        self.request.is_some()
+            || task.site_state.uses_fallback
+            || claimed_version
+                .is_none_or(|version| version > task.site_state.get_directory().version)
     }
 
     /// Follows the claims of other cells among the `results` of `hosts`. Returns whether the robot has switched.

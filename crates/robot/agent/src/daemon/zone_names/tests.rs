@@ -103,6 +103,33 @@ fn gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download()
 }
 
 #[test]
+fn stored_table_needs_a_lease_and_three_signatures_but_no_download() {
+    let cluster = TestCluster::new(1);
+    let correct = cluster.sign_zone_table(SITE, &NAMES, [2, 3, 4, 5]);
+    for (stored, is_valid) in [
+        (correct.clone(), true),
+        (cluster.sign_zone_table(SITE, &SWAPPED_NAMES, [0, 1]), false),
+        (
+            cluster.sign_zone_table(SiteId(2), &SWAPPED_NAMES, [2, 3, 4, 5]),
+            false,
+        ),
+        (
+            TestCluster::new(2).sign_zone_table(SITE, &SWAPPED_NAMES, [2, 3, 4, 5]),
+            false,
+        ),
+    ] {
+        let mut harness = Harness::new(&cluster);
+        harness.names.stored = Some(stored);
+        let deadline = harness.robot.lease_deadline.take();
+        harness.run_minute([Some(&correct); 2]);
+        assert_eq!(harness.get_name_hashes(), None);
+        harness.robot.lease_deadline = deadline;
+        assert_eq!(harness.run_minute([Some(&correct); 2]) == 0, is_valid);
+        assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes.clone()));
+    }
+}
+
+#[test]
 fn gateway_that_answers_slowly_is_left_after_two_seconds() {
     let cluster = TestCluster::new(1);
     let Harness {
