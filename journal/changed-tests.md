@@ -11,9 +11,9 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | False echoes in `faulty_gateway.rs` | Passed | Unchanged | It failed on seed 1, and passes after [a change within the noise](admission.md#four-faults-that-fresh-seeds-showed). |
 | Restart of a site's only gateway (`gateway_restart.rs`) | Passes at a round trip of 40 ms; an expected failure at 60 | Passes at 40; an expected failure at 100 | The test at 60 ms passed for a while, and was removed when the retry timers changed. Nothing tests 60 ms, and the [known issue](bugs/session-probes-delay-restart.md) names 40 again. |
 | Shedding after a path gets longer (`shedding.rs`, a new test) | Ends within five sync periods | Seven | The limit rose with the change that takes more samples while a robot sheds. |
-| Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. With ML-DSA alone, which an upgraded cluster has until its rotation, the [slow radio](bugs/slow-radio-misses-targets.md), the [short queue](bugs/short-uplink-queue-delays-renewals.md) and the [cold boot](bugs/boot-without-pair-keys-slows-robots.md) remain as known issues, and no scenario test runs it. |
+| Signature suite of scenarios, benchmarks and the deterministic simulation | ML-DSA-44 | The new default, with 28% of the certificate size | Every field limit is easier to meet. `ml_dsa.rs` runs five scenarios with ML-DSA alone, and its two known issues as expected failures. |
 | Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
-| Seeds of the slow radio | 1 to 30; for the whole fleet also 4803 and 5001 | 1 to 3; for the whole fleet only 4803 and 5001 | The same. The whole fleet now also has a limit on degraded time. |
+| Seeds of the slow radio | 1 to 30, until the first miss | 1 to 10 with ML-DSA, and 4803 and 5001 with the whole fleet | All 30 passed once. The default suite runs only seeds 1 to 3. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
 | `update_padded_with_redundant_changes_is_not_applied` | A unit test | Deleted | The gateway still prefers the source with the fewest changes, and no test has replaced this one. |
@@ -38,6 +38,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Covered seconds in `renewal/exposure.rs`* | At least 110 | 107 to 108 | An agent's first 3 s count as a gap. |
 | The promise check's malformed ID* | `invalid@id` | `unknown-0` | A malformed ID makes a list ambiguous. |
 | Fragments of an ML-DSA certificate and of an epoch change, in the robot's tests | 11 and 26, of at most 1,200 bytes | 8 and 22, of at most 1,452 | [Large fragments](lease-update-size.md#large-fragments). New tests drop every datagram over 1,200 bytes. |
+| A preview whose replicas are swapped | Costs the whole change | Costs no fragment | The robot finds each key by its hash, and still adopts only the signed bundle. |
+| The age at which a cookie is replaced | 5 minutes | 30 | It still expires after 60. |
 | A damaged table of an unknown version | Replaced after three paths | Replaced at the start | [The start fetches its changes](boot-cost.md). The test now also checks the widened zone. |
 
 ## Restored

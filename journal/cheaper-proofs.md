@@ -108,3 +108,28 @@ The robot's profile is flat, and mostly cache misses of robots that share a core
 
 With a withholding gateway, 2 of 800 traced revocations ended only with a scheduled renewal. In one, the second gateway's notice preceded the first
 proof from the other, so no dispute began. Starting one whenever such a peer becomes trusted would cover it, but would add renewals to each false notice.
+
+## Toward the roofline
+
+`benchmarks/run airtime tenth-of-radio` prints the breakdown. Seeds 1 to 5, on a tenth of the channel:
+
+| Change | Steady | Incident |
+|---|---|---|
+| Before | 658, 745, 805, 720, 791 | 882, 900, 899, 894, 917 |
+| [Large fragments](lease-update-size.md#large-fragments) | 627, 700, 755, 681, 749 | 875, 890, 888, 890, 905 |
+| The three changes below | 619, 690, 743, 670, 738 | 855, 862, 862, 863, 877 |
+
+- **Most notices of an incident were pushed three times.** A gateway repeats its notice if a holder has just left the other gateway, and revoked holders take turns at
+  both. They no longer count. That is about 17 of the incident's gain.
+- An approaching robot's proof is requested 100 ms before it is needed, instead of 200. Scheduled syncs deliver it within 2 s, so the earlier request mostly crossed them (9).
+- A cookie is replaced after 30 minutes instead of 5, which cost a frame at each gateway (3 in a window with a change, 0.6 on average).
+
+Real agents also asked both gateways for the directory's version every 20 s, which cost 23 µs/s that the simulator never counted. The acknowledgement of a contact report
+now has that version. They also downloaded the 10 kB of zone names at each start, and now store them.
+
+| Not built | Gain, by arithmetic | Why not |
+|---|--:|---|
+| A successful sync between two renewals counts as the renewal | 35 | After a change, all robots would download within one second instead of two. |
+| Every seventh sync goes to the backup, in place of its keep-alive | 13 | A gateway that withholds would cost every robot a period of proofs. |
+| Gateways refresh routes from forwarded syncs | 13 | The keep-alive also holds NAT entries, and finds a restarted gateway. |
+| No chain values between renewals on a busy site | 7 | They are the slack for gaps and stalls. |

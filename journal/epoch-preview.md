@@ -55,3 +55,17 @@ leaves too little room for that, so **the goal is missed**. About 500 µs of it 
 A robot could name its preview in each sync, and get the keys and the new certificate in one reply.
 
 A first run of the replacement also had two Byzantine replicas, and so no quorum. That looked like the same collapse.
+
+## Outlines
+
+The preview also has the next keys of the six replicas that a replacement keeps. So the gateway's first reply now has an 8-byte hash of each key of the new bundle, and
+the robot asks for the keys and closings that it lacks: 16 kB instead of 37. A rotation's reply grew by 100 bytes.
+
+| Seed 1, on a loaded machine | Without a lease, % of 17 s |
+|---|--:|
+| Rotation, with [large fragments](lease-update-size.md#large-fragments) | 0 |
+| Replacement, with large fragments | 67 |
+| Replacement, with the outline | 45 |
+
+That is 7.6 s, and the bytes of 80 robots need 3.7 s. In the first 3 s, retries took two thirds of the channel. No download after the decision can keep the
+leases, because the five closings alone need 2.3 s. That would take a preview of the replacement, which operators would have to announce 20 minutes ahead.

@@ -4,12 +4,11 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (7)
+## Open (6)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
-- [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
@@ -17,14 +16,14 @@ mechanism or the release that had it is gone.
 ## Partly fixed (7)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
+- [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
-- [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 
-## Fixed (394)
+## Fixed (395)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -365,6 +364,7 @@ mechanism or the release that had it is gone.
 - [`site apply` reports only a rejection after it has reopened a retired site](site-apply-hides-partial-result.md)
 - [A slewed clock extended a lease (K2)](slewed-clock-extends-lease.md)
 - [A slow link holds back a saved revocation](slow-log-read-holds-saved-revocation.md)
+- [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
 - [A slow replica prolonged the outage of a fast uplink](slow-replica-prolongs-uplink-outage.md)
 - [A large revocation times out while it is still being sent](slow-upload-times-out-revocation.md)
 - [Ten robots that are switched off hide a later outage](small-outage-hides-large-one.md)

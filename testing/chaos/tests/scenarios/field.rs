@@ -77,13 +77,6 @@ fn slow_radio_keeps_full_speed() {
     ));
 }
 
-/// With ML-DSA alone, these seeds have a renewal p99 of over 300 ms.
-#[test]
-#[ignore = "takes over 10 s"]
-fn slow_radio_keeps_full_speed_with_the_whole_fleet() {
-    assert_full_speed(&[4803, 5001].map(|seed| run_seed("slow-radio", SLOW_RADIO, "", seed)));
-}
-
 /// With ML-DSA alone, seed 28 misses P5 with either queue, and every seed with the shorter one.
 #[test]
 #[ignore = "takes over 10 s"]

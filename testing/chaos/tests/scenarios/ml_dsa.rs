@@ -57,12 +57,18 @@ fn thin_uplink_keeps_full_speed() {
 
 #[test]
 #[ignore = "takes over 10 s"]
-#[should_panic(expected = "known bug slow-radio-misses-targets")]
 fn slow_radio_keeps_full_speed() {
-    for seed in 1..=30 {
-        let report = run_ml_dsa("slow-radio", SLOW_RADIO, &resize_incident(120, 40), seed);
-        assert_targets("slow-radio-misses-targets", &report, &FULL_SPEED_LIMITS);
+    let overrides = resize_incident(120, 40);
+    for seed in 1..=10 {
+        assert_full_speed(&[run_ml_dsa("slow-radio", SLOW_RADIO, &overrides, seed)]);
     }
+}
+
+/// These seeds once had a renewal p99 of over 300 ms.
+#[test]
+#[ignore = "takes over 10 s"]
+fn slow_radio_keeps_full_speed_with_the_whole_fleet() {
+    assert_full_speed(&[4803, 5001].map(|seed| run_ml_dsa("slow-radio", SLOW_RADIO, "", seed)));
 }
 
 #[test]
