@@ -7,7 +7,6 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 | Check | Was | Is | Consequence |
 |---|---|---|---|
-| `test_admission.py`, new in this release | Ran in CI | Skipped | [It fails in most runs](admission.md#left-to-do), for an unconfirmed cause. |
 | False echoes in `faulty_gateway.rs` | Passed | Unchanged | It failed on seed 1, and passes after [a change within the noise](admission.md#four-faults-that-fresh-seeds-showed). |
 | Restart of a site's only gateway (`gateway_restart.rs`) | Passes at a round trip of 40 ms; an expected failure at 60 | Passes at 40; an expected failure at 100 | The test at 60 ms passed for a while, and was removed when the retry timers changed. Nothing tests 60 ms, and the [known issue](bugs/session-probes-delay-restart.md) names 40 again. |
 | Shedding after a path gets longer (`shedding.rs`, a new test) | Ends within five sync periods | Seven | The limit rose with the change that takes more samples while a robot sheds. |
@@ -44,6 +43,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 ## Restored
 
+- `test_admission.py` runs with its limits. It first waits for hash chains that outlast its measurement, because
+  [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). `narrow_downlink.rs` tests that case.
 - A stopped simulated robot keeps only the grant table and the preview of the agent's last periodic write, and downloads later previews with the
   agent's code. It notices another access point at the agent's next poll, and none in `private-5g`. Its first boot follows a clean shutdown.
 - Two replicas that withhold an epoch change delay it by at most 300 ms, also if the gateway [missed the closings](bugs/withheld-epoch-change-delays-leases.md).

@@ -4,12 +4,11 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (6)
+## Open (5)
 
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
-- [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
@@ -23,7 +22,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (395)
+## Fixed (397)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -147,6 +146,7 @@ mechanism or the release that had it is gone.
 - [A failed `init replica` could not be repeated](failed-init-replica-cannot-be-repeated.md)
 - [A failed reload was never repeated](failed-reload-never-retried.md)
 - [After a start without a quorum, deploy.yml refuses to continue with an unchanged file](failed-start-blocks-playbook.md)
+- [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [A fast clock makes `decision resend` reverse later trust without asking](fast-clock-hides-later-trust.md)
 - [The first row of a table without a header was dropped](first-pasted-row-dropped.md)
@@ -223,6 +223,7 @@ mechanism or the release that had it is gone.
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)
 - [A mounted key file stopped the replica at the next rotation](mounted-key-file-stops-rotation.md)
 - [A note of two lines in another column fails a change](multiline-cell-fails-change.md)
+- [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
 - [A compromised neighbour keeps robots at a gateway that withholds](neighbour-keeps-robot-at-withholding-gateway.md)
 - [New directories were not durable](new-directory-never-synced.md)
 - [A robot with ten revocations stays revoked after the all-clear of each](ninth-revocation-cannot-be-lifted.md)

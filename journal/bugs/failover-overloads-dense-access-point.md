@@ -1,6 +1,6 @@
 # A gateway's failure overloads an access point with 250 robots (K12, T3)
 
-- **Status:** open
+- **Status:** fixed for 250 robots by [admission](../admission.md#a-second-reading): five faults on 20 seeds keep the renewal budget. It is open for 600. The rest describes 0.4.0.
 - **Found by:** the project's own measurements.
 - **Symptom:** In the 5 s after a gateway starts to delay replies or send false notices, the renewal p99 was up to 733 ms and up to 7% of
   the time was degraded.
@@ -24,5 +24,4 @@
   The fourth row is the best lead. On four seeds it also took false notices from 5.4 to 3.0%, and a gateway that starts withholding in an
   incident from 0.9 to 0.05%. It is not in the product, because `slow-radio` had 0.04% degraded time with it, against about 0.015%,
   and its effect on roaming gaps was not measured.
-- **Test:** `dense_access_point_keeps_the_renewal_budget_during_a_failover` in `testing/chaos/tests/scenarios/field_misses.rs`, expected to
-  fail.
+- **Test:** `dense_access_point_keeps_full_speed_in_an_incident_after_a_failover` in `testing/chaos/tests/scenarios/faulty_gateway.rs`.

@@ -1,19 +1,34 @@
 """Real agents behind a kernel rate limit, whose queue only the gateway's datagrams enter."""
 
+import re
 import time
 
-import pytest
-
-from .harness import Cluster
+from .harness import Cluster, wait_until
 from .harness.agent import wait_for_full_speed
 from .harness.network import limit_uplink
 from .harness.process import run_command
 
 AGENT_COUNT = 12
 SAMPLE_COUNT = 40
+LEASE_DURATION_S = 3
 
 
-@pytest.mark.skip(reason="agents keep their leases for 0 to 95% of the time; journal/admission.md")
+def wait_for_chain(cluster: Cluster, duration_s: float) -> None:
+    """Waits until the replicas' current hash chains last for `duration_s` more."""
+    lease_file = cluster.directory / "chain.lease"
+
+    def has_long_chain() -> bool:
+        cluster.run_qlease(f"lease fetch amr-0 --out {lease_file}")
+        # An entry's expiry, and its chain with a step of 25 ms; see docs/protocol/leases.md.
+        entry = re.search(rb"(?s)(.{8})\x01\x19\x00(..)", lease_file.read_bytes())
+        assert entry
+        lease_file.unlink()
+        expiry_us, length = (int.from_bytes(field, "little") for field in entry.groups())
+        return expiry_us / 1e6 - LEASE_DURATION_S + length * 0.025 > time.time() + duration_s
+
+    wait_until(has_long_chain, "new hash chains", interval_s=1)
+
+
 def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
     (gateway,) = cluster.start_gateways(1)
     agents = cluster.start_agents(*(f"amr-{index}" for index in range(AGENT_COUNT)))
@@ -31,6 +46,8 @@ def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
         total = SAMPLE_COUNT * AGENT_COUNT
         return 100 * lease_count / total, 100 * full_speed_count / total
 
+    # New chains need 43 kB of certificates within a lease, which no policy can send at this rate.
+    wait_for_chain(cluster, 22)
     # The replies need about 45 kbit/s with proofs, and 12 without. The queue holds 500 ms.
     limit_uplink(24, f"ip sport {gateway.port} 0xffff")
     run_command("tc qdisc replace dev lo parent 1:1 bfifo limit 1500")

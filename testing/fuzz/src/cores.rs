@@ -75,6 +75,7 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
                 outage_ms: 500,
                 ..Schedule::default()
             }),
+            DeliveryItem::QueueDelay(Default::default()),
             DeliveryItem::Introductions([0, 1, 2].map(GrantIndex).into()),
             DeliveryItem::ChainValues {
                 site_version,

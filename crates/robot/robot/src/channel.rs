@@ -122,12 +122,13 @@ impl Channel {
     /// Sends `request` to `gateway`. A request for a lease in a session is returned instead, for a sync.
     pub(crate) fn send_request(
         &mut self,
+        now: MonotonicTime,
         outbox: &mut Outbox,
         gateway: usize,
         request: Request,
     ) -> Option<Request> {
         let (link, class) = (&mut self.links[gateway], TrafficClass::Renewal);
-        if !link.session.record_request() {
+        if !link.session.record_request(now) {
             let payload = codec::encode(&RobotMessage::Request(request));
             outbox.push_transmit(link.address, payload, class);
         } else if let Query::Lease(_) = request.query {

@@ -23,6 +23,10 @@ use crate::policy::{
 };
 use crate::transfer::PathProbe;
 
+/// The least time between the polls of a silent gateway. A full queue makes all robots send them.
+const DOUBT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the attempts to confirm an open session with a silent gateway, one in this many is a hello.
+const HELLO_ATTEMPT_INTERVAL: u32 = 4;
 /// How long a session under a new key must last to replace the pinned key.
 const PIN_DELAY: Duration = Duration::from_secs(600);
 
@@ -52,6 +56,8 @@ pub(crate) struct LinkSession {
     last_sequence: u64,
     /// Whether the gateway is known to have the session and the robot's address.
     is_confirmed: bool,
+    /// Whether timeouts, and not a handshake, have ended the confirmation.
+    is_doubted: bool,
     /// Whether a session datagram has left since the timer last fired.
     has_sent: bool,
     /// Handshake datagrams since the session last stayed confirmed for [`IDLE_SESSION_INTERVAL`].
@@ -194,7 +200,7 @@ impl LinkSession {
         } else {
             return;
         }
-        (self.is_confirmed, self.pending_close) = (false, None);
+        (self.is_confirmed, self.is_doubted, self.pending_close) = (false, false, None);
         self.last_sequence = welcome.last_sequence.max(self.last_sent_sequence);
         (self.unconfirmed_poll_count, self.due_time) = (0, now);
         self.unanswered_request_count = 0;
@@ -238,11 +244,12 @@ impl LinkSession {
     }
 
     /// Counts a request for an object, and returns whether it is to be sent in the session.
-    pub(crate) fn record_request(&mut self) -> bool {
+    pub(crate) fn record_request(&mut self, now: MonotonicTime) -> bool {
         self.unanswered_request_count =
             (self.unanswered_request_count + 1) % (SESSION_SILENCE_COUNT + 1);
         if self.is_open() && self.unanswered_request_count == 0 {
-            (self.is_confirmed, self.due_time) = (false, self.due_time.min(self.retry_time));
+            (self.is_confirmed, self.is_doubted) = (false, true);
+            self.due_time = self.due_time.min(now + DOUBT_POLL_INTERVAL);
             return false;
         }
         self.is_open() && self.pending_close.is_none()
@@ -306,7 +313,13 @@ impl LinkSession {
         }
         self.record_attempt(now);
         self.due_time = self.retry_time;
-        if self.needs_hello() {
+        if self.is_open() && self.is_doubted {
+            self.due_time = self.due_time.max(now + DOUBT_POLL_INTERVAL);
+        }
+        // A gateway that lacks the session says so, and a hello and its welcome are ten times as large.
+        if !self.is_open()
+            || self.needs_hello() && self.attempt_count.is_multiple_of(HELLO_ATTEMPT_INTERVAL)
+        {
             return Some(SessionStep::Hello);
         }
         self.unconfirmed_poll_count += 1;

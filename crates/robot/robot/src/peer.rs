@@ -99,6 +99,8 @@ pub(crate) struct PeerSet {
     renewed_at: MonotonicTime,
     /// When [`Self::review_disputes`] is next due.
     pub(crate) dispute_timeout: MonotonicTime,
+    /// Whether only a backup gateway has reported a pending revocation. The primary's notice was probably lost.
+    pub(crate) needs_notice_poll: bool,
     approach_times: ApproachTimes,
     pub(crate) pose_clock: PoseClock,
     nonces: IssuedNonces,
@@ -171,6 +173,7 @@ impl PeerSet {
             removal_seen_at: None,
             renewed_at: MonotonicTime::ZERO,
             dispute_timeout: MonotonicTime::MAX,
+            needs_notice_poll: false,
             nonces: IssuedNonces::default(),
             last_message_sequence: 0,
             needs_renewal: false,

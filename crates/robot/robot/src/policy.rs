@@ -56,6 +56,8 @@ pub(crate) const MISS_DECAY_PER_ANSWER: f32 = 7.0 / 8.0;
 pub(crate) const MISS_DECAY_PER_PERIOD: f32 = 15.0 / 16.0;
 /// The robot leaves a gateway whose miss count exceeds another's by this. One miss is a lost frame.
 pub(crate) const MISS_COUNT_EXCESS_MAX: f32 = 1.4;
+/// The replies after which a gateway that left a request unanswered gets the usual timeouts again.
+pub(crate) const PROBATION_REPLY_COUNT: u8 = 3;
 /// What remains of a miss after about ten answers.
 pub(crate) const RECENT_MISS_COUNT: f32 = 0.25;
 /// A gateway that has introduced too many peers counts as having this many more misses.
@@ -82,19 +84,20 @@ pub(crate) const SYNC_ADVANCE_DIVISOR: u32 = 8;
 pub(crate) const OUTAGE_REQUEST_COUNT: u32 = 4;
 /// After an outage of this length, which exceeds a roaming gap, a robot sends only its scheduled syncs.
 pub(crate) const SILENCE_DURATION: Duration = Duration::from_millis(1100);
-/// A robot that has just started cannot know that losses last, so its outage must also have this many
-/// requests. A burst of loss lasts for a number of frames.
-pub(crate) const STARTUP_SILENCE_REQUEST_COUNT: u32 = 32;
+/// The same before a gateway has reported how long losses last at the site.
+pub(crate) const SILENCE_DELAY_INITIAL: Duration = Duration::from_secs(9);
 
 // Admission.
 
 /// How long a gateway's report of an overload confirms another's.
 pub(crate) const OVERLOAD_REPORT_LIFETIME: Duration = Duration::from_secs(10);
+/// The delay that a robot's own round trip must support before it sheds on one gateway's word.
+pub(crate) const OVERLOAD_SUPPORT_MIN: Duration = Duration::from_millis(120);
 /// How often a gateway may fail to answer before the robot does without its confirmation.
 pub(crate) const OVERLOAD_QUERY_COUNT_MAX: u32 = 2;
-/// The longest pause after a deferred certificate.
-pub(crate) const DEFERRAL_BACKOFF: Backoff =
-    Backoff::new(Duration::from_millis(1000), Duration::from_secs(8));
+/// While proofs are shed, each failed request after this many lets a robot skip one more scheduled renewal.
+pub(crate) const OVERLOAD_ATTEMPT_COUNT: u32 = 4;
+pub(crate) const OVERLOAD_SKIPPED_RENEWAL_COUNT_MAX: u32 = 4;
 
 // Key proofs between scheduled syncs.
 
@@ -135,9 +138,11 @@ pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
     queue_growth_factor: 1.5,
     peer_timeout_count: 4,
 };
+/// It exceeds the jitter of a healthy radio.
+pub(crate) const FIRST_RETRY_DELAY_MIN: Duration = Duration::from_millis(30);
 /// Where gateways report lasting losses. A burst lasts for some frames, and a roaming gap for some time.
 pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
-    minimums: [Duration::from_millis(30), Duration::from_millis(12)],
+    minimums: [FIRST_RETRY_DELAY_MIN, Duration::from_millis(12)],
     elapsed_factor: 0.125,
     queue_growth_factor: 0.0,
     peer_timeout_count: 28,

@@ -7,6 +7,7 @@
 pub(crate) mod clock;
 mod epochs;
 mod multicast;
+mod pacer;
 mod schedule;
 mod verifier;
 
@@ -30,6 +31,7 @@ use smallvec::SmallVec;
 pub(crate) use self::clock::TimeBounds;
 use self::clock::{QuorumClock, UpperBound};
 use self::epochs::is_epoch_query;
+use self::pacer::OverloadPacer;
 use self::schedule::Schedule;
 use self::verifier::LeaseVerifier;
 use crate::channel::Channel;
@@ -37,7 +39,7 @@ use crate::event::Outbox;
 use crate::mapping::GatewayMapping;
 use crate::peer::KEY_PROOF_LIFETIME;
 use crate::policy::{BACKUP_DELAY, REPAIR_MARGIN};
-use crate::transfer::{ChainLinks, Object, Outcome, Transfer};
+use crate::transfer::{ChainLinks, Object, Outcome, Transfer, has_fragment};
 use crate::view::CertifiedChange;
 use crate::{ConservativeReason, Event, ObjectError, Renewal, RobotConfig};
 
@@ -68,6 +70,7 @@ pub(crate) struct RenewalClient {
     transfers: Vec<Transfer>,
     pub(crate) channel: Channel,
     schedule: Schedule,
+    pacer: OverloadPacer,
     pub(crate) clock: QuorumClock,
     verifier: LeaseVerifier,
     /// The longest sync period of a robot that sends its pose.
@@ -103,6 +106,7 @@ impl RenewalClient {
             failure_reason: ConservativeReason::Starting,
             transfers: Vec::new(),
             schedule: Schedule::new(now, now + channel.sample_delay(interval), interval),
+            pacer: OverloadPacer::new(interval),
             channel,
             clock: QuorumClock::new(now, timing, refresh_interval),
             pose_period: None,
@@ -187,6 +191,9 @@ impl RenewalClient {
             if !self.clock.has_bound() && transfer.has_refusal(RefusalReason::Pending) {
                 self.failure_reason = ConservativeReason::NoQuorum;
             }
+            if matches!(transfer.get_query(), Query::Time { .. }) {
+                self.clock.record_failure(now, &mut self.channel);
+            }
         }
         if self.get_time_due_time() <= now {
             let nonce = TimeNonce(self.channel.random.random());
@@ -203,8 +210,12 @@ impl RenewalClient {
             self.ensure_lease_transfer(now).is_optional = false;
         }
         for transfer in &mut self.transfers {
-            while let Some((gateway, request)) = transfer.poll_request(now, &mut self.channel) {
-                let request = self.channel.send_request(outbox, gateway, request);
+            while self.pacer.get_request_time(transfer, &self.channel) <= now
+                && let Some((gateway, request)) = transfer.poll_request(now, &mut self.channel)
+            {
+                self.pacer
+                    .record_request(now, transfer, &self.schedule, &mut self.channel);
+                let request = self.channel.send_request(now, outbox, gateway, request);
                 self.lease_requests
                     .extend(request.map(|request| (gateway, request)));
             }
@@ -239,25 +250,15 @@ impl RenewalClient {
         was_in_outage
     }
 
-    /// Ends a pause, because a gateway has room for the robot again or is back in reach.
-    pub(crate) fn resume_syncs(&mut self, now: MonotonicTime) {
-        if self.channel.traffic.get_shedding() < Shedding::Proofs && self.schedule.try_resume(now) {
-            self.request_sync(now);
-            self.timeout = self.compute_timeout();
-        }
+    /// Must be called when the level of shedding has fallen.
+    pub(crate) fn update_timeout(&mut self) {
+        self.timeout = self.compute_timeout();
     }
 
-    /// Drops the request for a certificate that admission has deferred. The robot asks again after a pause.
-    pub(crate) fn defer_download(&mut self, now: MonotonicTime, reply: &GatewayMessage) {
-        if self.channel.traffic.get_shedding() == Shedding::Certificates
-            && matches!(reply, GatewayMessage::Summary(summary) if summary.fragment_count > 0)
-            && let Some((index, _)) = self.find_request(reply)
-            && !self.transfers[index].has_fragments()
-        {
-            self.transfers.swap_remove(index);
-            self.schedule.pause(now, &mut self.channel);
-            // A faulty gateway could defer the robot for as long as the overload lasts.
-            self.channel.traffic.rotate_primary();
+    /// Ends a pause, because a gateway has room for the robot again or is back in reach.
+    pub(crate) fn resume_syncs(&mut self, now: MonotonicTime) {
+        if self.channel.traffic.get_shedding() < Shedding::Proofs && self.pacer.try_resume(now) {
+            self.request_sync(now);
             self.timeout = self.compute_timeout();
         }
     }
@@ -336,6 +337,9 @@ impl RenewalClient {
         };
         self.record_reply(now.monotonic);
         let transfer = &mut self.transfers[transfer_index];
+        if has_fragment(&message) {
+            self.pacer.record_fragment(now.monotonic, &self.channel);
+        }
         let mut result = Ok(None);
         match transfer.handle_reply(now.monotonic, &mut self.channel, gateway_index, message) {
             None => {}
@@ -505,6 +509,7 @@ impl RenewalClient {
     ) -> Result<LeaseChange, ObjectError> {
         let (lease, site_change) = self.verifier.apply_update(object)?;
         self.has_tried_preview = false;
+        self.pacer.reset_backoff();
         let (certificate, site_version) = (lease.certificate, lease.membership.site_version);
         let grant_version = lease.membership.grant.version;
         let issue_time = certificate.get_issue_time();
@@ -598,8 +603,8 @@ impl RenewalClient {
 
     fn compute_timeout(&self) -> MonotonicTime {
         let transfer_timeouts = self.transfers.iter().map(|transfer| {
-            transfer
-                .poll_timeout()
+            (transfer.poll_timeout())
+                .max(self.pacer.get_request_time(transfer, &self.channel))
                 .min(compute_transfer_deadline(transfer))
         });
         let due_times = [self.get_time_due_time(), self.get_lease_due_time()];

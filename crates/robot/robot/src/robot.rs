@@ -151,6 +151,11 @@ impl Robot {
         self.renewal.is_delayed(now)
     }
 
+    /// Returns whether a gateway has reported an overload of the radio in the last 10 s.
+    pub fn has_radio_overload(&self, now: MonotonicTime) -> bool {
+        self.renewal.channel.traffic.has_recent_overload(now)
+    }
+
     /// Sets whether status reports tell operators that the application ignores the speed limit. It
     /// changes neither the motion mode nor any verdict.
     pub fn set_observe_only(&mut self, is_observe_only: bool) {

@@ -17,12 +17,12 @@ use smallvec::SmallVec;
 use crate::mapping::GatewayMapping;
 use crate::policy::{
     AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, BASE_ROUND_TRIP_GROWTH, COPY_PERIOD_COUNTS,
-    DENSE_RETRIES, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, IDLE_ROUND_TRIP_MAX,
-    MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD, OUTAGE_REQUEST_COUNT,
-    RECENT_MISS_COUNT, REPEATED_LOSS_COUNT, REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT,
-    ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING, RetryPolicy, SESSION_CHECK_TIMEOUT,
-    SILENCE_DURATION, SPARSE_RETRIES, STARTUP_SILENCE_REQUEST_COUNT, SUSPECTED_MISS_COUNT,
-    SYNC_SPACING,
+    DENSE_RETRIES, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, FIRST_RETRY_DELAY_MIN,
+    IDLE_ROUND_TRIP_MAX, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD,
+    OUTAGE_REQUEST_COUNT, PROBATION_REPLY_COUNT, RECENT_MISS_COUNT, REPEATED_LOSS_COUNT,
+    REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING, RetryPolicy,
+    SESSION_CHECK_TIMEOUT, SILENCE_DELAY_INITIAL, SILENCE_DURATION, SPARSE_RETRIES,
+    SUSPECTED_MISS_COUNT, SYNC_SPACING,
 };
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
@@ -40,6 +40,8 @@ struct GatewayEstimate {
     has_room_until: MonotonicTime,
     /// How often the robot has turned to the gateway for that since its last advice.
     unanswered_query_count: u32,
+    /// After a request without a reply, how many it must answer before it gets the usual timeouts again.
+    probation_count: u8,
     /// Decays with each answer and each sync period.
     miss_count: f32,
     /// For how many more sync periods it counts as having [`AVOIDED_MISS_COUNT`] more misses.
@@ -68,8 +70,8 @@ pub(crate) struct TrafficControl {
     shedding: Shedding,
     queue_delay: Duration,
     outage_margin: Duration,
-    /// Whether a gateway has reported the site's outages yet.
-    has_outage_report: bool,
+    /// The outage after which the robot sends only its scheduled syncs.
+    silence_delay: Duration,
     /// When the oldest request since the latest reply of any gateway left.
     unanswered_since: Option<MonotonicTime>,
     unanswered_count: u32,
@@ -90,7 +92,7 @@ impl TrafficControl {
             shedding: Shedding::Nothing,
             queue_delay: Duration::ZERO,
             outage_margin: Duration::ZERO,
-            has_outage_report: false,
+            silence_delay: SILENCE_DELAY_INITIAL,
             unanswered_since: None,
             unanswered_count: 0,
         }
@@ -208,6 +210,16 @@ impl TrafficControl {
         }
     }
 
+    /// Records whether `gateway` has replied at all in a finished transfer.
+    pub(crate) fn record_response(&mut self, gateway: usize, has_replied: bool) {
+        let count = &mut self.estimates[gateway].probation_count;
+        *count = if has_replied {
+            count.saturating_sub(1)
+        } else {
+            PROBATION_REPLY_COUNT
+        };
+    }
+
     /// Records a miss that no lost frame explains, such as a stale lease.
     pub(crate) fn record_fault(&mut self, gateway: usize) {
         self.estimates[gateway].miss_count += 1.0;
@@ -295,20 +307,23 @@ impl TrafficControl {
 
     /// Returns whether no gateway has answered for so long that retries would only load the radio.
     pub(crate) fn is_silent(&self, now: MonotonicTime) -> bool {
-        self.is_unreachable(now)
-            && (self.has_outage_report || self.unanswered_count >= STARTUP_SILENCE_REQUEST_COUNT)
+        self.has_outage(now, self.silence_delay)
     }
 
     /// Returns whether no gateway has answered for longer than a roaming gap.
     pub(crate) fn is_unreachable(&self, now: MonotonicTime) -> bool {
+        self.has_outage(now, SILENCE_DURATION.max(self.outage_margin))
+    }
+
+    fn has_outage(&self, now: MonotonicTime, duration: Duration) -> bool {
         self.is_in_outage()
             && self
                 .unanswered_since
-                .is_some_and(|since| now >= since + SILENCE_DURATION.max(self.outage_margin))
+                .is_some_and(|since| now >= since + duration)
     }
 
     pub(crate) fn get_retry_policy(&self) -> &'static RetryPolicy {
-        match self.outage_margin.is_zero() {
+        match self.get_outage_margin().is_zero() {
             true => &SPARSE_RETRIES,
             false => &DENSE_RETRIES,
         }
@@ -350,24 +365,11 @@ impl TrafficControl {
         gateway: usize,
         timeout_count: u32,
     ) -> Duration {
-        // A gateway that has just missed a reply may be dead. It delays no later retry either, unless
-        // the others have missed as many, as on a full channel.
-        let miss_counts =
-            (self.iter_references(gateway)).map(|index| self.estimates[index].miss_count);
-        let common_miss_count = match timeout_count {
-            0 => 0.0,
-            _ => miss_counts.fold(f32::MAX, f32::min),
-        };
-        let is_doubted =
-            self.estimates[gateway].miss_count - common_miss_count >= 2.0 * RECENT_MISS_COUNT;
-        let policy = if is_doubted {
-            &DENSE_RETRIES
-        } else {
-            self.get_retry_policy()
-        };
+        let policy = self.get_retry_policy();
         let round_trip = self.get_round_trip(gateway);
+        let first_reply_delay = round_trip * 3 / 2 + self.queue_delay;
         let reply_delay = match timeout_count {
-            0 => round_trip * 3 / 2 + self.queue_delay,
+            0 => first_reply_delay,
             _ => (round_trip / 3).max(self.queue_delay),
         };
         let elapsed = now.saturating_duration_since(self.unanswered_since.unwrap_or(now));
@@ -376,7 +378,12 @@ impl TrafficControl {
         let growth = self
             .queue_delay
             .mul_f32(policy.queue_growth_factor * (4.0 * timeout_count as f32 + 1.0));
-        (interval + growth).max(reply_delay).min(REPLY_TIMEOUT_MAX)
+        let timeout = (interval + growth).max(reply_delay).min(REPLY_TIMEOUT_MAX);
+        // It may be dead, and must not delay the request to the next gateway.
+        match self.estimates[gateway].probation_count > 0 {
+            true => timeout.min(first_reply_delay.max(FIRST_RETRY_DELAY_MIN)),
+            false => timeout,
+        }
     }
 
     /// Returns the timeout of the last check of the session with `gateway`.

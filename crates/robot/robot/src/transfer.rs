@@ -185,7 +185,8 @@ impl Transfer {
             let is_waiting = self.sources.iter().any(Source::has_download)
                 || self.sources[gateway].is_in_stall()
                 || self.unanswered_count > 0;
-            if self.is_optional || is_waiting && !self.is_repair(gateway) {
+            if self.is_optional || is_waiting && !self.is_repair(gateway) && !self.is_paced(channel)
+            {
                 (gateway, (Selection::Nothing, FragmentSize::Small))
             } else {
                 let path = &mut channel.links[gateway].path;
@@ -227,6 +228,7 @@ impl Transfer {
         gateway: usize,
         message: GatewayMessage,
     ) -> Option<Outcome> {
+        let is_deferred = self.is_paced(channel) && !has_fragment(&message);
         let source = &mut self.sources[gateway];
         let link = &mut channel.links[gateway];
         // A delivery's echo is a better sample, because it omits the time for which a reply was held.
@@ -246,6 +248,8 @@ impl Transfer {
         }
         match progress {
             Progress::Complete(object) => return Some(Outcome::Complete(object)),
+            // The retry goes to the next gateway, so that a faulty one cannot defer the robot.
+            Progress::Partial | Progress::Available if is_deferred && !self.is_optional => {}
             Progress::Partial => self.schedule_download(gateway, now + REORDER_TIMEOUT),
             Progress::Available if self.is_optional => return Some(Outcome::Skipped),
             Progress::Available => {
@@ -309,6 +313,10 @@ impl Transfer {
     pub(crate) fn record_result(&self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
         let is_late = now > self.started_at + BACKUP_DELAY && !channel.traffic.has_queue(gateway);
         let first = self.first_gateway;
+        (channel.traffic).record_response(first, self.sources[first].has_replied);
+        if gateway != first {
+            channel.traffic.record_response(gateway, true);
+        }
         match (gateway == first, self.sources[gateway].has_failed()) {
             // Both gateways have waited for the replicas.
             (_, true) => {}
@@ -352,6 +360,11 @@ impl Transfer {
             self.backup_at = backup_at;
         }
         gateway
+    }
+
+    /// Returns whether the owner spaces the requests because of an overload. Each then selects fragments.
+    pub(crate) fn is_paced(&self, channel: &Channel) -> bool {
+        matches!(self.query, Query::Lease(_)) && channel.traffic.get_shedding() >= Shedding::Proofs
     }
 
     /// Returns whether the transfer is one of a whole site's downloads of an epoch change that have
@@ -420,5 +433,14 @@ impl Transfer {
             other.not_before = other.not_before.max(start + BACKUP_DELAY);
         }
         start
+    }
+}
+
+/// Returns whether `message` has a part of an object.
+pub(crate) fn has_fragment(message: &GatewayMessage) -> bool {
+    match message {
+        GatewayMessage::Fragment(_) => true,
+        GatewayMessage::Summary(summary) => !summary.last_fragment.is_empty(),
+        GatewayMessage::Refusal(_) | GatewayMessage::Cookie(_) => false,
     }
 }

@@ -97,7 +97,7 @@ fn false_notices_cost_one_repair_of_each_contact() {
     check_behaviour("false_notices", 3.0);
 }
 
-pub(crate) const DENSE_FAILOVER_FAULTS: [&str; 5] = [
+const DENSE_FAILOVER_FAULTS: [&str; 5] = [
     "kind = 'kill'",
     "kind = 'kill', duration_s = 0.2",
     "kind = 'byzantine_gateways', behaviours = ['withhold_relayed']",
@@ -105,7 +105,7 @@ pub(crate) const DENSE_FAILOVER_FAULTS: [&str; 5] = [
     "kind = 'byzantine_gateways', behaviours = ['false_notices']",
 ];
 
-/// Only a failover from a dead gateway keeps full speed on this channel; `field_misses` has the others.
+/// Only a failover from a dead gateway keeps full speed on this channel, but each keeps the renewal budget.
 /// A congested boot can leave the robots at either gateway, so each has the fault in turn.
 #[test]
 #[ignore = "takes over 10 s"]
@@ -116,8 +116,8 @@ fn dense_access_point_keeps_full_speed_in_an_incident_after_a_failover() {
             let report = run_seed("dense", radio, &create_overrides(250, index, fault), 1);
             if fault == "kind = 'kill'" {
                 report.assert_at_most("windows/failover/degraded_percent", 0.1);
-                report.assert_at_most("windows/failover/worst_site_renewal_p99_ms", 300.0);
             }
+            report.assert_at_most("windows/failover/worst_site_renewal_p99_ms", 300.0);
             report.assert_at_most("windows/later/degraded_percent", 0.1);
             report.assert_at_most("windows/later/worst_site_renewal_p99_ms", 300.0);
         }

@@ -3,9 +3,7 @@
 //! Each test stops at its first seed with a miss. It has so many seeds that some miss remains when a
 //! change of the protocol alters every run.
 
-use crate::faulty_gateway::{DENSE_FAILOVER_FAULTS, create_overrides};
-use crate::field::{DENSE_RADIO, measure_demand_percent, run_overload};
-use crate::field_runs::run_seed;
+use crate::field::{measure_demand_percent, run_overload};
 use crate::harness::{Report, Scenario};
 
 /// Asserts that each figure in `limits` is at most its limit.
@@ -17,19 +15,6 @@ pub(crate) fn assert_targets(bug_name: &str, report: &Report, limits: &[(&str, f
             value <= limit,
             "known bug {bug_name}: {path} is {value} with seed {seed}, expected at most {limit}"
         );
-    }
-}
-
-#[test]
-#[ignore = "takes up to a minute"]
-#[should_panic(expected = "known bug failover-overloads-dense-access-point")]
-fn dense_access_point_keeps_the_renewal_budget_during_a_failover() {
-    for seed in 1..=20 {
-        for fault in DENSE_FAILOVER_FAULTS.into_iter().rev() {
-            let report = run_seed("dense", DENSE_RADIO, &create_overrides(250, 0, fault), seed);
-            let limits = [("windows/failover/worst_site_renewal_p99_ms", 300.0)];
-            assert_targets("failover-overloads-dense-access-point", &report, &limits);
-        }
     }
 }
 

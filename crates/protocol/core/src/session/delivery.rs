@@ -4,7 +4,7 @@ use alloc::vec::Vec;
 
 use borsh::{BorshDeserialize, BorshSerialize, io};
 
-use super::admission::RadioAdvice;
+use super::admission::{QueueDelay, RadioAdvice};
 use super::compact::{
     read_indexes, read_list, read_version, write_indexes, write_list, write_version,
 };
@@ -63,6 +63,8 @@ pub enum DeliveryItem {
     Introductions(Vec<GrantIndex>),
     /// Answers a [`TableRequest`](super::TableRequest).
     Table(TableReply),
+    /// The [`RadioAdvice::queue_delay`], in a push. A queue can double before the robot's next reply.
+    QueueDelay(QueueDelay),
 }
 
 /// A gateway's advice on when to sync. The robot bounds every field.
@@ -87,6 +89,7 @@ const CHAIN_VALUES_TYPE: u8 = 5;
 const SCHEDULE_TYPE: u8 = 6;
 const INTRODUCTIONS_TYPE: u8 = 7;
 const TABLE_TYPE: u8 = 8;
+const QUEUE_DELAY_TYPE: u8 = 9;
 const PENDING_REMOVAL_TYPE: u8 = 12;
 
 impl BorshSerialize for DeliveryItem {
@@ -115,6 +118,7 @@ impl BorshSerialize for DeliveryItem {
                 write_list(links, writer)
             }
             Self::Schedule(schedule) => (SCHEDULE_TYPE, schedule).serialize(writer),
+            Self::QueueDelay(delay) => (QUEUE_DELAY_TYPE, delay).serialize(writer),
             Self::Table(reply) => (TABLE_TYPE, reply).serialize(writer),
             Self::Introductions(indexes) => {
                 INTRODUCTIONS_TYPE.serialize(writer)?;
@@ -148,6 +152,7 @@ impl BorshDeserialize for DeliveryItem {
             },
             SCHEDULE_TYPE => Self::Schedule(Schedule::deserialize_reader(reader)?),
             INTRODUCTIONS_TYPE => Self::Introductions(read_indexes(reader)?),
+            QUEUE_DELAY_TYPE => Self::QueueDelay(QueueDelay::deserialize_reader(reader)?),
             TABLE_TYPE => Self::Table(TableReply::deserialize_reader(reader)?),
             item_type => {
                 return Err(create_data_error(format_args!(

@@ -199,6 +199,7 @@ impl PeerSet {
             if was_trusted && now < neighbour.proof_deadline {
                 let disputed_at = now + BLOCK_DELAY * is_pending.into();
                 neighbour.disputed_at = Some(disputed_at);
+                self.needs_notice_poll |= is_pending;
                 self.dispute_timeout = self.dispute_timeout.min(disputed_at + DISPUTE_DELAY);
             } else if was_trusted {
                 let is_incident = self
@@ -206,6 +207,7 @@ impl PeerSet {
                     .is_some_and(|time| now < time + INCIDENT_DURATION);
                 // As after a timeout, a proof through another gateway then counts as a miss of this one.
                 neighbour.request = RequestState::Pending {
+                    is_repair: false,
                     gateway,
                     late_gateway: None,
                     timeout_count: 0,

@@ -54,6 +54,7 @@ impl PeerSet {
             DeliveryItem::Summary(_)
             | DeliveryItem::Refusal(_)
             | DeliveryItem::ChainValues { .. }
+            | DeliveryItem::QueueDelay(_)
             | DeliveryItem::Schedule(_) => return,
         };
         self.statistics.dropped_datagram_count += u64::from(result.is_err());

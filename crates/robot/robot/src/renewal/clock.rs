@@ -2,6 +2,7 @@
 
 use core::time::Duration;
 
+use qlease_core::session::Shedding;
 use qlease_core::timing::REPLICA_CLOCK_ERROR;
 use qlease_core::{Backoff, ClockReading, MonotonicTime, Timing, WallTime};
 
@@ -161,6 +162,15 @@ impl QuorumClock {
     /// Notes that the nonce of a new measurement is created now.
     pub(super) fn begin_measurement(&mut self) {
         self.measurement_slew_loss = Duration::ZERO;
+    }
+
+    /// Notes that a measurement has timed out. In an overload the leases need its airtime, and the held
+    /// bound costs them only 30 ms for each minute.
+    pub(super) fn record_failure(&mut self, now: MonotonicTime, channel: &mut Channel) {
+        if self.has_bound() && channel.traffic.get_shedding() >= Shedding::ExtraSyncs {
+            self.refresh_at = now + REFRESH_ALIGNMENT + channel.sample_delay(REFRESH_ALIGNMENT);
+            self.repeat_at = self.repeat_at.max(self.refresh_at);
+        }
     }
 
     /// Notes that a correct replica's clock has read `signed_time` or later. That can raise the lower

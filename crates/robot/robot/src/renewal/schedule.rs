@@ -13,7 +13,7 @@ use qlease_core::{Backoff, MonotonicTime};
 
 use crate::channel::Channel;
 use crate::event::Outbox;
-use crate::policy::{DEFERRAL_BACKOFF, POLL_DELAY_INITIAL, SYNC_ADVANCE_DIVISOR, SYNC_DELAY_MAX};
+use crate::policy::{POLL_DELAY_INITIAL, SYNC_ADVANCE_DIVISOR, SYNC_DELAY_MAX};
 use crate::{ConservativeReason, Event};
 
 /// The most missed renewals that are reported after a suspend.
@@ -36,10 +36,6 @@ pub(super) struct Schedule {
     requested_renewals: TokenBucket,
     urgent_renewals: TokenBucket,
     advances: TokenBucket,
-    resumptions: TokenBucket,
-    /// The end of the pause after a deferred certificate.
-    paused_until: MonotonicTime,
-    deferral_backoff: Backoff,
 }
 
 impl Schedule {
@@ -61,9 +57,6 @@ impl Schedule {
             requested_renewals: TokenBucket::default(),
             urgent_renewals: TokenBucket::default(),
             advances: TokenBucket::default(),
-            resumptions: TokenBucket::default(),
-            paused_until: MonotonicTime::ZERO,
-            deferral_backoff: DEFERRAL_BACKOFF,
         };
         schedule.plan_sync(now, SYNC_PERIOD_MAX);
         schedule
@@ -73,28 +66,17 @@ impl Schedule {
         self.next_renewal_at
     }
 
+    pub(super) fn has_lease(&self, now: MonotonicTime) -> bool {
+        now < self.valid_until
+    }
+
     pub(super) fn get_next_sync_time(&self) -> MonotonicTime {
         self.next_sync_at + self.sync_delay
     }
 
     /// Returns when the robot must have asked for a lease, with any fragments.
     pub(super) fn get_lease_due_time(&self) -> MonotonicTime {
-        self.lease_due_at.max(self.paused_until)
-    }
-
-    /// Makes no lease due for a random time, which grows until the robot gets one.
-    pub(super) fn pause(&mut self, now: MonotonicTime, channel: &mut Channel) {
-        let delay = self.deferral_backoff.record_failure();
-        self.paused_until = now + delay / 2 + channel.sample_delay(delay / 2);
-    }
-
-    /// Ends the pause, unless gateways have asked for that more than once in each interval.
-    pub(super) fn try_resume(&mut self, now: MonotonicTime) -> bool {
-        let is_allowed = (self.resumptions).try_charge_cost(now, self.interval, 2 * self.interval);
-        if is_allowed {
-            self.paused_until = MonotonicTime::ZERO;
-        }
-        is_allowed
+        self.lease_due_at
     }
 
     /// Starts the sync that is due at `now`, and plans the next within `period_max`. A lease is due with
@@ -149,9 +131,8 @@ impl Schedule {
         valid_until: Option<MonotonicTime>,
     ) -> Option<MonotonicTime> {
         self.valid_until = valid_until.unwrap_or(now);
-        (self.paused_until, self.deferral_backoff) = (MonotonicTime::ZERO, DEFERRAL_BACKOFF);
         let ending_at = self.valid_until
-            - RENEWAL_BUDGET.max(channel.traffic.get_queue_delay() + RENEWAL_BUDGET / 3);
+            - RENEWAL_BUDGET.max(channel.traffic.get_queue_delay() + RENEWAL_BUDGET / 2);
         let earliest = now + self.short_lease_backoff.get_delay();
         self.lease_due_at = ending_at.max(earliest);
         if self.lease_due_at < self.next_sync_at {

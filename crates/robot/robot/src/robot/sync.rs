@@ -117,6 +117,7 @@ impl Robot {
             })
             .ok_or(DatagramError::UnknownSession)?;
         let reply = decode_unverified_reply(datagram);
+        let ends_outage = self.renewal.channel.traffic.is_in_outage();
         // A push can pass a full queue that drops every request.
         if !matches!(&reply, Ok(SessionReply::Delivery(delivery)) if is_push_from_peers(delivery)) {
             self.record_gateway_reply(now.monotonic);
@@ -133,7 +134,9 @@ impl Robot {
                 self.contact_log
                     .handle_acknowledgement(address, acknowledgement);
             }
-            SessionReply::Delivery(delivery) => self.handle_delivery(now, gateway, delivery)?,
+            SessionReply::Delivery(delivery) => {
+                self.handle_delivery(now, gateway, delivery, ends_outage)?
+            }
         }
         Ok(())
     }
@@ -155,6 +158,7 @@ impl Robot {
         clocks: ClockReading,
         gateway: usize,
         delivery: Delivery,
+        ends_outage: bool,
     ) -> Result<(), ObjectError> {
         let now = clocks.monotonic;
         let round_trip = delivery.echo.and_then(|echo| echo.compute_age(now));
@@ -174,6 +178,9 @@ impl Robot {
                     lease_reply = Some(GatewayMessage::Refusal(refusal))
                 }
                 DeliveryItem::Schedule(advice) => schedule = Some(advice),
+                DeliveryItem::QueueDelay(delay) => {
+                    (self.renewal.channel.traffic).raise_queue_delay(now, gateway, delay)
+                }
                 DeliveryItem::Removed { peer, .. }
                     if peer == self.robot_id && self.has_only_unpinned_keys() => {}
                 DeliveryItem::ChainValues {
@@ -200,6 +207,10 @@ impl Robot {
         }
         let (peers, context) = self.borrow_peers(now);
         peers.reschedule_requests(&context);
+        let primary = self.renewal.channel.traffic.get_primary();
+        if core::mem::take(&mut self.peers.needs_notice_poll) && gateway != primary {
+            self.send_empty_sync(now, primary, SyncKind::Poll);
+        }
         if core::mem::take(&mut self.peers.needs_renewal) {
             self.renewal.request_renewal(now);
         }
@@ -207,7 +218,7 @@ impl Robot {
             if let Some(schedule) = schedule {
                 let previous = self.renewal.channel.traffic.get_shedding();
                 self.follow_advice(now, gateway, schedule.radio);
-                if schedule.radio.shedding < previous.max(Shedding::Precautions) {
+                if ends_outage || previous >= Shedding::Proofs {
                     self.renewal.resume_syncs(now);
                 }
             }
@@ -237,9 +248,6 @@ impl Robot {
             }
         }
         self.follow_advice(now, gateway, schedule.radio);
-        if schedule.radio.shedding == Shedding::Certificates {
-            self.renewal.defer_download(now, &message);
-        }
         self.handle_object_reply(clocks, message)
     }
 
@@ -249,6 +257,7 @@ impl Robot {
         traffic.record_advice(now, gateway, advice);
         if traffic.get_shedding() < previous {
             self.peers.restart_timers();
+            self.renewal.update_timeout();
         }
     }
 
@@ -459,12 +468,15 @@ impl Robot {
 }
 
 fn is_push_from_peers(delivery: &Delivery) -> bool {
-    delivery.items.last().is_some_and(|item| {
-        matches!(
-            item,
-            DeliveryItem::Proof(_) | DeliveryItem::Grant(_) | DeliveryItem::Exchange { .. }
-        )
-    })
+    let mut items = delivery.items.iter();
+    items
+        .rfind(|item| !matches!(item, DeliveryItem::QueueDelay(_)))
+        .is_some_and(|item| {
+            matches!(
+                item,
+                DeliveryItem::Proof(_) | DeliveryItem::Grant(_) | DeliveryItem::Exchange { .. }
+            )
+        })
 }
 
 fn compute_size(value: &impl borsh::BorshSerialize) -> usize {

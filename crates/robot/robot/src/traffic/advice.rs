@@ -14,7 +14,7 @@ use qlease_core::timing::RENEWAL_BUDGET;
 use super::TrafficControl;
 use crate::policy::{
     IDLE_ROUND_TRIP_MAX, OUTAGE_MARGIN_MAX, OVERLOAD_QUERY_COUNT_MAX, OVERLOAD_REPORT_LIFETIME,
-    RECOVERY_SPREAD,
+    OVERLOAD_SUPPORT_MIN, RECOVERY_SPREAD, SILENCE_DURATION,
 };
 
 impl TrafficControl {
@@ -62,7 +62,8 @@ impl TrafficControl {
         }
         if gateway != self.get_primary() {
             self.shedding = self.shedding.min(advice.shedding);
-            return;
+            // The primary may be dead.
+            return self.raise_queue_delay(now, gateway, advice.queue_delay);
         }
         let mut others = self.open_gateways.iter().copied();
         let unasked = others.find(|&other| now >= self.estimates[other].overloaded_until);
@@ -71,13 +72,7 @@ impl TrafficControl {
         if is_overloaded && unasked.is_none() {
             return;
         }
-        // One gateway's word counts only as far as the robot's own round trip supports it.
-        // A slow gateway can lengthen that too, which another's recent advice then shows.
-        let mut estimates = self.estimates.iter().enumerate();
-        let is_contradicted =
-            estimates.any(|(other, estimate)| other != gateway && now < estimate.has_room_until);
-        let own_delay = self.estimates[gateway].queue_delay * u32::from(!is_contradicted);
-        let supported_delay = 2 * (own_delay + IDLE_ROUND_TRIP_MAX);
+        let supported_delay = self.compute_supported_delay(now, gateway);
         self.queue_delay = queue_delay.min(supported_delay);
         if is_overloaded {
             self.preferred_gateway = unasked.unwrap_or(gateway);
@@ -88,16 +83,38 @@ impl TrafficControl {
             if estimate.unanswered_query_count > OVERLOAD_QUERY_COUNT_MAX {
                 estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
             }
-            self.shedding =
-                match queue_delay <= supported_delay && own_delay > 2 * IDLE_ROUND_TRIP_MAX {
-                    // A level that all gateways have confirmed lasts while the robot asks again.
-                    _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
-                    true => Shedding::ExtraSyncs,
-                    false => Shedding::Precautions,
-                };
+            self.shedding = match supported_delay >= queue_delay.max(OVERLOAD_SUPPORT_MIN) {
+                // A level that all gateways have confirmed lasts while the robot asks again.
+                _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
+                true => Shedding::ExtraSyncs,
+                false => Shedding::Precautions,
+            };
         } else {
             self.queue_delay = self.queue_delay.min(RENEWAL_BUDGET);
         }
+    }
+
+    /// Lengthens the timers until the next advice of the primary, because `gateway` reports `delay`.
+    pub(crate) fn raise_queue_delay(
+        &mut self,
+        now: MonotonicTime,
+        gateway: usize,
+        delay: QueueDelay,
+    ) {
+        let delay_max = self
+            .compute_supported_delay(now, gateway)
+            .min(RENEWAL_BUDGET);
+        self.queue_delay = self.queue_delay.max(delay.to_duration().min(delay_max));
+    }
+
+    /// One gateway's word counts only as far as the robot's own round trip supports it. A slow gateway
+    /// can lengthen that too, which another's recent advice then shows.
+    fn compute_supported_delay(&self, now: MonotonicTime, gateway: usize) -> Duration {
+        let mut estimates = self.estimates.iter().enumerate();
+        let is_contradicted =
+            estimates.any(|(other, estimate)| other != gateway && now < estimate.has_room_until);
+        let own_delay = self.estimates[gateway].queue_delay * u32::from(!is_contradicted);
+        2 * (own_delay + IDLE_ROUND_TRIP_MAX)
     }
 
     /// Returns whether the primary gateway has recently reported an overload, which explains a missing proof.
@@ -123,7 +140,7 @@ impl TrafficControl {
     /// Records the longest recent outage of the site's robots. A longer one than that can follow.
     pub(crate) fn record_outages(&mut self, outage: Duration) {
         self.outage_margin = (outage * 3 / 2).min(OUTAGE_MARGIN_MAX);
-        self.has_outage_report = true;
+        self.silence_delay = SILENCE_DURATION.max(self.outage_margin);
     }
 
     /// Returns the outage that leases and proofs should outlast.

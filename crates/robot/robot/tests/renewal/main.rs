@@ -13,6 +13,7 @@ mod grant_table;
 mod harness;
 mod liveness;
 mod memory;
+mod narrow_downlink;
 mod poses;
 mod reports;
 mod rotation;

@@ -61,7 +61,11 @@ pub(crate) struct ScriptedSite {
 impl ScriptedSite {
     /// Creates a site with the grants of `robot-0` up to `robot_count`.
     pub(crate) fn new(robot_count: u32, chain_length: u16) -> Self {
-        let (cluster, site_id) = (TestCluster::new(1), SiteId::from_name("north"));
+        Self::with_cluster(TestCluster::new(1), robot_count, chain_length)
+    }
+
+    pub(crate) fn with_cluster(cluster: TestCluster, robot_count: u32, chain_length: u16) -> Self {
+        let site_id = SiteId::from_name("north");
         let gateways =
             [0, 1].map(|index| create_gateway(&cluster, site_id, [index; 32], [index; 32]));
         let mut site = Self {

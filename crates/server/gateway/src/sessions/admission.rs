@@ -35,9 +35,9 @@ const THRESHOLDS: [(Shedding, Duration); 4] = [
 ];
 /// A robot that sheds its proofs gets no certificate if its sync was this late. That leaves room in a
 /// queue of 250 ms, and a later certificate would follow the end of its lease anyway.
-const DEFERRAL_UPLINK_DELAY: Duration = Duration::from_millis(170);
+const DEFERRAL_UPLINK_DELAY: Duration = Duration::from_millis(200);
 /// The same for the access point's delay, which also shows a queue that only the downlink has.
-const DEFERRAL_DELAY: Duration = Duration::from_millis(440);
+const DEFERRAL_DELAY: Duration = Duration::from_millis(480);
 /// The least time between two samples of one robot, so that its retries do not outweigh other robots.
 const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(800);
 /// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
@@ -52,6 +52,8 @@ const CONTRADICTION_DURATION_MAX: Duration = Duration::from_secs(4);
 pub(super) struct RobotAdmission {
     access_point: Option<(AccessPointId, Arc<AccessPoint>)>,
     uplink: Option<UplinkDelay>,
+    /// From the robot's latest report. It has none while a full queue drops its replies.
+    downlink_delay: Duration,
     path: PathDelay,
     /// Newest first.
     samples: [QueueDelay; 3],
@@ -172,7 +174,13 @@ impl RobotAdmission {
         if now >= self.next_sample_time {
             self.next_sample_time = now + ROBOT_SAMPLE_SPACING;
             self.samples.rotate_right(1);
-            access_point.record_sample(now, context.catalog.site.get_version(), sample);
+            let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
+            access_point.record_sample(
+                now,
+                context.catalog.site.get_version(),
+                sample,
+                uplink_delay,
+            );
             if ends_silence {
                 access_point.pause_all_members();
             }
@@ -227,7 +235,9 @@ impl RobotAdmission {
             .as_ref()
             .map(|(_, held)| held.get_estimate());
         has_met_queue
-            && estimate.is_some_and(|estimate| estimate.get_peak_delay() >= OVERLOAD_DELAY)
+            && estimate.is_some_and(|estimate| {
+                estimate.has_recent_overload && estimate.get_peak_delay() >= OVERLOAD_DELAY
+            })
     }
 
     /// Notes that another gateway serves the robot in `slot`.
@@ -241,10 +251,13 @@ impl RobotAdmission {
     /// Returns the timestamp up to which a sync that arrives at `now` gets no certificate. The sync's own
     /// delay decides that, because the queue would overflow during the lag of any filter.
     pub(super) fn find_deferral_limit(&self, now: MonotonicTime) -> Option<RelayTimestamp> {
-        let is_shedding = self.advice.shedding >= Shedding::Proofs;
-        let (_, access_point) = self.access_point.as_ref().filter(|_| is_shedding)?;
-        let undelayed = self.uplink?.predict_timestamp(now);
-        Some(match access_point.get_estimate().get_delay() {
+        let estimate = self.access_point.as_ref()?.1.get_estimate();
+        // The second case gets the advice to shed proofs with this reply.
+        let is_shedding = self.advice.shedding >= Shedding::Proofs
+            || self.advice.shedding >= Shedding::ExtraSyncs
+                && estimate.get_peak_delay() >= DEFERRAL_UPLINK_DELAY;
+        let undelayed = self.uplink.filter(|_| is_shedding)?.predict_timestamp(now);
+        Some(match estimate.get_delay() {
             delay if delay >= DEFERRAL_DELAY => undelayed.add_duration(SYNC_PERIOD_MAX),
             _ => undelayed.subtract_duration(DEFERRAL_UPLINK_DELAY),
         })
@@ -261,10 +274,7 @@ impl RobotAdmission {
 
     /// Returns the advice with which the robot resumes.
     pub(super) fn resume_robot(&mut self) -> RadioAdvice {
-        self.advice = RadioAdvice {
-            shedding: self.advice.shedding.min(Shedding::ExtraSyncs),
-            queue_delay: QueueDelay::default(),
-        };
+        self.advice.shedding = self.advice.shedding.min(Shedding::ExtraSyncs);
         self.advice
     }
 
@@ -300,7 +310,12 @@ impl RobotAdmission {
             confirmed_at,
         });
         let explained = previous.map_or(Duration::ZERO, |previous| 4 * previous.excess);
-        (2 * excess.min(RelayTimestamp::AGE_MAX)).max(reported.saturating_sub(explained))
+        if !(reported.is_zero() && matches!(sync.kind, SyncKind::Retry { .. } | SyncKind::Poll)) {
+            // Less can be the airtime of the reply itself, and would make an idle channel look busy.
+            let unexplained = reported.saturating_sub(explained);
+            self.downlink_delay = unexplained * u32::from(unexplained >= QUEUE_DELAY_MIN);
+        }
+        (2 * excess.min(RelayTimestamp::AGE_MAX)).max(self.downlink_delay)
     }
 }
 

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use qlease_core::session::{
     DeliveryItem, ExchangeMessage, FramePacer, PeerName, ProofItem, ProofKind, ProofStamp,
-    REPLY_HOLD_MAX, RelayTimestamp, SYNC_PERIOD_MAX, Schedule, Shedding, Sync, TableRequest,
+    REPLY_HOLD_MAX, RadioAdvice, RelayTimestamp, SYNC_PERIOD_MAX, Schedule, Shedding, Sync,
+    TableRequest,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
@@ -110,8 +111,8 @@ pub(super) struct Mailbox {
     /// Waits for the next reply.
     pub(super) table_request: Option<TableRequest>,
     spacing: Duration,
-    /// The level of the robot's latest sync, and until when it applies.
-    shedding: (Shedding, MonotonicTime),
+    /// The advice for the robot's latest sync, and until when it applies.
+    advice: (RadioAdvice, MonotonicTime),
     /// The arrival time and the timestamp of the robot's latest sync.
     last_sync: Option<(MonotonicTime, RelayTimestamp)>,
     /// How the robot's latest sync for its primary gateway arrived, and until when that counts.
@@ -159,8 +160,8 @@ impl Mailbox {
         });
     }
 
-    pub(super) fn record_shedding(&mut self, now: MonotonicTime, shedding: Shedding) {
-        self.shedding = (shedding, now + PRIMARY_LIFETIME);
+    pub(super) fn record_advice(&mut self, now: MonotonicTime, advice: RadioAdvice) {
+        self.advice = (advice, now + PRIMARY_LIFETIME);
     }
 
     pub(super) fn record_primary(&mut self, now: MonotonicTime, origin: Origin) {
@@ -264,8 +265,10 @@ impl Mailbox {
         let is_request = is_retransmission || item.proof.kind == ProofKind::Request;
         let has_fresh_proof = link.get_proof(now, SYNC_PERIOD_MAX).is_some();
         let is_due = is_request
-            && link.get_proof(now, KEY_PROOF_LIFETIME).is_some()
-            && (is_retransmission || !link.is_delivered());
+            && match link.is_delivered() {
+                true => is_retransmission && link.get_proof(now, 2 * SYNC_PERIOD_MAX).is_some(),
+                false => link.get_proof(now, KEY_PROOF_LIFETIME).is_some(),
+            };
         if is_retransmission || is_request && !has_fresh_proof {
             link.awaited_until = now + AWAIT_DURATION;
         }
@@ -515,7 +518,7 @@ impl Mailbox {
     }
 
     fn sheds_at(&self, time: MonotonicTime, level: Shedding) -> bool {
-        self.shedding.0 >= level && time < self.shedding.1
+        self.advice.0.shedding >= level && time < self.advice.1
     }
 
     fn advance_deadline(&mut self, now: MonotonicTime, urgency: Urgency) {

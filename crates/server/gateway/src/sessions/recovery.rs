@@ -88,9 +88,7 @@ pub(super) fn resume_robots(
             radio: session.admission.resume_robot(),
             ..Schedule::default()
         };
-        session
-            .mailbox
-            .record_shedding(context.now, schedule.radio.shedding);
+        session.mailbox.record_advice(context.now, schedule.radio);
         let reply = PendingReply {
             last_items: vec![DeliveryItem::Schedule(schedule)],
             ..PendingReply::default()

@@ -99,7 +99,7 @@ impl SessionTable {
         }
         let radio = session.admission.get_advice();
         session.mailbox.record_sync(now, &sync);
-        session.mailbox.record_shedding(now, radio.shedding);
+        session.mailbox.record_advice(now, radio);
         let set = sync.proofs.take().map(|tagged| tagged.set);
         let set = set.filter(|_| is_within_limit && sender.removal_version.is_none());
         let is_scheduled = matches!(sync.kind, SyncKind::Scheduled | SyncKind::Retry { .. });

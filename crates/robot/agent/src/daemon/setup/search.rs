@@ -141,6 +141,13 @@ impl SiteSearch {
             reason,
             ConservativeReason::NoGrant | ConservativeReason::UnknownSite
         ) || now >= self.last_lease_time + OUTAGE_DELAY;
+        // Lookups would prolong the overload. They continue at the usual interval, because its report may be false.
+        if is_search_needed && task.agent.lock().robot.has_radio_overload(now) {
+            if now < self.lookup_time {
+                return;
+            }
+            self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
+        }
         if is_search_needed {
             task.set_fallback(true).await;
         }

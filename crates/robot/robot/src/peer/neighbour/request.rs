@@ -27,6 +27,8 @@ pub(in crate::peer) enum RequestState {
         /// The latest gateway that failed to deliver in time.
         late_gateway: Option<usize>,
         timeout_count: u32,
+        /// Whether a refresh is overdue. Scheduled syncs are retried, so the peer is probably unreachable.
+        is_repair: bool,
         sent_at: MonotonicTime,
         timeout: MonotonicTime,
     },
@@ -75,6 +77,7 @@ impl Neighbour {
             RequestState::Pending {
                 gateway,
                 timeout_count,
+                is_repair: false,
                 sent_at,
                 timeout,
                 ..
@@ -182,12 +185,16 @@ impl Neighbour {
         is_exchange: bool,
     ) -> ProofKind {
         let late_gateway = request.late_gateway;
-        let timeout_count = match self.request {
-            RequestState::Idle { .. } => 0,
-            RequestState::Pending { timeout_count, .. } => timeout_count.saturating_add(1),
+        let (timeout_count, is_repair) = match self.request {
+            RequestState::Idle { .. } => (0, self.needed_at + SYNC_PERIOD_MAX < context.now),
+            RequestState::Pending {
+                timeout_count,
+                is_repair,
+                ..
+            } => (timeout_count.saturating_add(1), is_repair),
         };
         // A notice is probably true. An exchange is large, so it backs off at once.
-        let skipped_count = match (self.has_notice(), is_exchange) {
+        let skipped_count = match (self.has_notice(), is_exchange || is_repair) {
             (true, _) => context.traffic.get_retry_policy().peer_timeout_count + 2,
             (false, true) => context.traffic.get_retry_policy().peer_timeout_count,
             (false, false) => 0,
@@ -204,6 +211,7 @@ impl Neighbour {
             gateway: request.gateway,
             late_gateway,
             timeout_count,
+            is_repair,
             sent_at: context.now,
             timeout: context.now + duration,
         };

@@ -27,7 +27,8 @@ pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(120);
 const BURST_PEAKS: [Duration; 2] = [Duration::from_millis(110), Duration::from_millis(125)];
 /// After the second of these it is an overload.
 const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(1000), Duration::from_millis(1600)];
-/// So is a queue of this delay, which is about to drop frames.
+/// A queue of this delay is about to drop frames, and counts as a lasting burst at once. Retries can fill it
+/// on a channel with room, so it is an overload only after a recent one.
 const FULL_QUEUE_DELAY: Duration = Duration::from_millis(360);
 /// For this long after an overload, a burst counts as a lasting one.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(20);
@@ -42,11 +43,13 @@ const CHANGE_WINDOW: Duration = Duration::from_secs(15);
 /// The channel is idle while the median sample is below twice its usual value plus this.
 const IDLE_DELAY_MARGIN: Duration = Duration::from_millis(10);
 /// After this idle time, the paused robots resume within [`PROBE_DURATION`].
-const PROBE_DELAY: Duration = Duration::from_millis(200);
+const PROBE_DELAY: Duration = Duration::from_millis(500);
 /// Two gateways together then offer the load of all scheduled syncs twice over.
 const PROBE_DURATION: Duration = Duration::from_secs(1);
 /// If the channel stays idle for this long, the overload has ended and the peak drops to [`IDLE_PEAK_MAX`].
-const RECOVERY_DELAY: Duration = Duration::from_secs(1);
+const RECOVERY_DELAY: Duration = Duration::from_millis(1200);
+/// The additional time if only the downlink queues: a period for the queue to grow, and one for its reports.
+const REPORT_DELAY: Duration = Duration::from_secs(2);
 pub(super) const IDLE_PEAK_MAX: Duration = Duration::from_millis(40);
 
 /// The access points that sessions have named. A session locks this only when its robot roams.
@@ -99,6 +102,8 @@ struct QueueFilter {
     idle_since: MonotonicTime,
     burst_since: MonotonicTime,
     overloaded_until: MonotonicTime,
+    /// Until when the uplink is known to show the queue, so that samples need not wait for reports.
+    shared_queue_until: MonotonicTime,
     /// The two latest versions, newest first, and until when each counts as a recent change.
     site_changes: [(SiteVersion, MonotonicTime); 2],
 }
@@ -109,7 +114,11 @@ impl QueueFilter {
         now: MonotonicTime,
         site_version: SiteVersion,
         sample: Duration,
+        uplink_delay: Duration,
     ) -> QueueEstimate {
+        if 2 * uplink_delay >= OVERLOAD_DELAY {
+            self.shared_queue_until = now + OVERLOAD_MEMORY;
+        }
         let elapsed = now.saturating_duration_since(self.samples[0].0);
         self.samples.rotate_right(1);
         self.samples[0] = (now, sample);
@@ -137,7 +146,8 @@ impl QueueFilter {
         };
         let decay = (-elapsed.div_duration_f32(time_constant)).exp();
         self.peak_delay = self.peak_delay.mul_f32(decay);
-        if now >= self.idle_since + RECOVERY_DELAY {
+        let is_downlink = now < self.overloaded_until && now >= self.shared_queue_until;
+        if now >= self.idle_since + RECOVERY_DELAY + REPORT_DELAY * is_downlink.into() {
             self.peak_delay = self.peak_delay.min(IDLE_PEAK_MAX);
         }
         if delay < OVERLOAD_DELAY {
@@ -146,12 +156,15 @@ impl QueueFilter {
         let duration = now.saturating_duration_since(self.burst_since);
         let has_recent_overload = now < self.overloaded_until;
         let is_overload = duration >= BURST_DURATIONS[1]
-            || delay >= FULL_QUEUE_DELAY
-            || has_recent_overload && has_frequent_changes;
+            || has_recent_overload && (has_frequent_changes || delay >= FULL_QUEUE_DELAY);
         let delay_max = match is_overload {
             true => PEAK_MAX,
             false => {
-                BURST_PEAKS[usize::from(duration >= BURST_DURATIONS[0] || has_recent_overload)]
+                BURST_PEAKS[usize::from(
+                    duration >= BURST_DURATIONS[0]
+                        || has_recent_overload
+                        || delay >= FULL_QUEUE_DELAY,
+                )]
             }
         };
         self.peak_delay = self.peak_delay.max(delay.min(delay_max));
@@ -174,6 +187,8 @@ struct Members {
     all: BTreeSet<u32>,
     /// Those that wait for a push, because they shed their syncs or have had no replies.
     paused: BTreeSet<u32>,
+    /// Those that have had a push in a probe, and no sync since. The end of the overload repeats it.
+    probed: BTreeSet<u32>,
     resumptions: TokenBucket,
 }
 
@@ -201,6 +216,7 @@ impl AccessPoint {
         now: MonotonicTime,
         site_version: SiteVersion,
         sample: Duration,
+        uplink_delay: Duration,
     ) {
         if self.compute_sample_age(now) >= SAMPLE_SPACING {
             self.last_sample_time_us.store(now.0, Ordering::Relaxed);
@@ -208,7 +224,7 @@ impl AccessPoint {
             let sample = sample * u32::from(self.members.lock().all.len() >= SAMPLE_COUNT);
             let mut filter = self.filter.lock();
             self.estimate
-                .store(filter.record_sample(now, site_version, sample));
+                .store(filter.record_sample(now, site_version, sample, uplink_delay));
         }
     }
 
@@ -217,14 +233,17 @@ impl AccessPoint {
     }
 
     pub(super) fn remove_member(&self, slot: u32) {
-        self.update_members(|members| (members.all.remove(&slot), members.paused.remove(&slot)));
+        self.set_paused(slot, false);
+        self.update_members(|members| members.all.remove(&slot));
     }
 
     pub(super) fn set_paused(&self, slot: u32, is_paused: bool) {
         if is_paused {
             self.update_members(|members| members.paused.insert(slot));
         } else if self.has_paused_members.load(Ordering::Relaxed) {
-            self.update_members(|members| members.paused.remove(&slot));
+            self.update_members(|members| {
+                (members.paused.remove(&slot), members.probed.remove(&slot))
+            });
         }
     }
 
@@ -240,11 +259,12 @@ impl AccessPoint {
             return Vec::new();
         }
         let burst = PROBE_DURATION / 10;
-        let duration = match estimate.get_peak_delay() > IDLE_PEAK_MAX {
-            true => PROBE_DURATION,
-            false => burst,
-        };
+        let is_probe = estimate.get_peak_delay() > IDLE_PEAK_MAX;
+        let duration = if is_probe { PROBE_DURATION } else { burst };
         self.update_members(|members| {
+            if !is_probe {
+                members.paused.append(&mut members.probed);
+            }
             let spacing = duration / members.all.len().max(1) as u32;
             let take_member = || {
                 let is_due =
@@ -252,14 +272,19 @@ impl AccessPoint {
                 is_due.then(|| members.paused.pop_first())?
             };
             let slots = std::iter::from_fn(take_member);
-            slots.take(super::super::DELIVERY_COUNT_MAX).collect()
+            let slots = Vec::from_iter(slots.take(super::super::DELIVERY_COUNT_MAX));
+            members.probed.extend(slots.iter().filter(|_| is_probe));
+            slots
         })
     }
 
     fn update_members<T>(&self, update: impl FnOnce(&mut Members) -> T) -> T {
         let mut members = self.members.lock();
         let result = update(&mut members);
-        (self.has_paused_members).store(!members.paused.is_empty(), Ordering::Relaxed);
+        (self.has_paused_members).store(
+            members.paused.len() + members.probed.len() > 0,
+            Ordering::Relaxed,
+        );
         result
     }
 }
@@ -282,7 +307,7 @@ mod tests {
             let now = filter.samples[0].0 + Duration::from_millis(25);
             let sample = Duration::from_millis(rng.random_range(range_ms.clone()));
             let peak = filter
-                .record_sample(now, SiteVersion(now.0), sample)
+                .record_sample(now, SiteVersion(now.0), sample, sample / 2)
                 .peak_delay_ms;
             [highest.max(peak), peak]
         })

@@ -72,6 +72,8 @@ impl Mailbox {
             notice.first_send_time.get_or_insert(now);
             !notice.is_expired(now)
         });
+        let queue_delay = Some(self.advice.0.queue_delay)
+            .filter(|_| !is_reply && self.sheds_at(now, Shedding::Precautions));
         let has_proofs = !self.sheds_at(now, Shedding::Proofs);
         let mut writer = DeliveryWriter {
             now,
@@ -121,6 +123,9 @@ impl Mailbox {
         if !reply.introductions.is_empty() {
             let peers = reply.introductions.iter().map(|(peer, _)| *peer);
             writer.write_item(&DeliveryItem::Introductions(peers.collect()));
+        }
+        if let Some(delay) = queue_delay.filter(|_| !writer.items.as_bytes().is_empty()) {
+            _ = writer.items.try_push(&DeliveryItem::QueueDelay(delay));
         }
         // The schedule belongs to the summary or the refusal, so they share a datagram.
         let sizes = reply.last_items.iter().map(borsh::object_length);
