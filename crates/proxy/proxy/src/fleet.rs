@@ -15,7 +15,7 @@ use std::time::Duration;
 use qlease_client::UntrustedRobots;
 use qlease_clock::{read_clocks, read_monotonic_time};
 use qlease_core::MonotonicTime;
-use qlease_vehicle::{VehicleName, VehicleTypes};
+use qlease_vehicle::{HEARTBEAT_INTERVAL, VehicleName, VehicleTypes};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{MissedTickBehavior, interval};
@@ -29,7 +29,7 @@ use crate::keys::ProxyKey;
 use crate::site::SharedSite;
 use crate::topics::{Interface, parse_topic};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const TICK_INTERVAL: Duration = HEARTBEAT_INTERVAL;
 const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// More requests at once would queue at the broker, which loosens the bounds that they give.
 const CLOCK_REQUESTS_PER_TICK: usize = 40;

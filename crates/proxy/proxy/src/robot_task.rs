@@ -143,9 +143,12 @@ impl Driver {
             gateways: self.site.gateways.borrow().clone(),
             settings: RobotSettings::default(),
         };
-        Robot::with_pending_gateways(config, self.key.clone(), generate_bytes(), read_clocks())
-            .expect("the trust bundle and the gateway count were validated")
-            .into()
+        let now = read_clocks();
+        let mut robot =
+            Robot::with_pending_gateways(config, self.key.clone(), generate_bytes(), now)
+                .expect("the trust bundle and the gateway count were validated");
+        robot.start_at_once(now.monotonic);
+        robot.into()
     }
 
     /// Returns once the site belongs to another cluster.

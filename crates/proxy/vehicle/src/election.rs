@@ -12,8 +12,9 @@ use qlease_core::MonotonicTime;
 use serde::{Deserialize, Serialize};
 
 /// The interval between two heartbeats of one proxy.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const CLAIM_DURATION: Duration = Duration::from_millis(800);
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// A broker that delays a heartbeat for longer than the rest of this makes every position too late as well.
+const CLAIM_DURATION: Duration = Duration::from_millis(550);
 /// Covers the difference of two clocks' rates.
 const CLAIM_MARGIN: Duration = Duration::from_millis(20);
 

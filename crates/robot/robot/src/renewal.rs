@@ -226,6 +226,11 @@ impl RenewalClient {
         self.timeout = self.compute_timeout();
     }
 
+    pub(crate) fn plan_first_sync(&mut self, now: MonotonicTime, period_max: Duration) {
+        self.schedule.plan_sync(now, period_max);
+        self.timeout = self.compute_timeout();
+    }
+
     /// Makes a renewal due, unless the robot has had too many of these.
     pub(crate) fn request_renewal(&mut self, now: MonotonicTime) {
         self.schedule.request_renewal(now, &mut self.channel);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::MonotonicTime;
-use qlease_vehicle::{Election, HEARTBEAT_INTERVAL};
+use qlease_vehicle::Election;
 
 use super::Vouching;
 use crate::broker::{Client, Message};
@@ -29,7 +29,6 @@ pub struct Leadership {
     election: Election,
     /// `None` until the check has a result.
     is_broker_trusted: Option<bool>,
-    heartbeat_time: MonotonicTime,
     role: (Role, MonotonicTime),
     logged_role: Option<Role>,
 }
@@ -43,7 +42,6 @@ impl Leadership {
             site: vouching.site.clone(),
             election: Election::new(u64::from_le_bytes(generate_bytes())),
             is_broker_trusted: vouching.allows_anonymous_broker.then_some(true),
-            heartbeat_time: now,
             role: (Role::Unchecked, now),
             logged_role: None,
         }
@@ -70,11 +68,10 @@ impl Leadership {
         }
     }
 
-    /// Sends the heartbeat that is due. A proxy that is not ready leaves the claim to another.
+    /// Sends a heartbeat. A proxy that is not ready leaves the claim to another.
     pub fn advance_time(&mut self, client: &Client, now: MonotonicTime, is_ready: bool) {
         let is_ready = is_ready && self.is_broker_trusted();
-        if is_ready && self.heartbeat_time <= now {
-            self.heartbeat_time = now + HEARTBEAT_INTERVAL;
+        if is_ready {
             let heartbeat = serde_json::to_vec(&self.election.create_heartbeat(now));
             client.publish_message(
                 self.topic.clone(),

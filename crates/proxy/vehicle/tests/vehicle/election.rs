@@ -33,7 +33,7 @@ fn run_step(proxies: &mut [Proxy], step: u64) -> Vec<usize> {
         |index: usize| MonotonicTime::from_millis(step * STEP_MS + index as u64 * 77_000);
     let mut published = Vec::new();
     for (index, proxy) in proxies.iter_mut().enumerate() {
-        if proxy.stall_ends[2] <= step && step.is_multiple_of(10) {
+        if proxy.stall_ends[2] <= step && step.is_multiple_of(5) {
             proxy
                 .uplink
                 .push_back(proxy.election.create_heartbeat(read_clock(index)));
@@ -68,7 +68,7 @@ proptest! {
         faults in prop::collection::vec((0..1500_u64, 0..3_usize, 0..4_usize, 1..300_u64), 0..25),
     ) {
         let mut proxies = [5, 3, 9].map(Proxy::new);
-        for step in 0..2500 {
+        for step in 0..3000 {
             for &(start, index, kind, duration) in faults.iter().filter(|fault| fault.0 == step) {
                 match proxies[index].stall_ends.get_mut(kind) {
                     Some(end) => *end = start + duration,
@@ -76,13 +76,13 @@ proptest! {
                 }
             }
             let active_count = run_step(&mut proxies, step).len();
-            prop_assert!(active_count <= 1 && (step < 2200 || active_count == 1), "step {step}");
+            prop_assert!(active_count <= 1 && (step < 2700 || active_count == 1), "step {step}");
         }
     }
 }
 
 #[test]
-fn standby_takes_over_within_1_2_s_and_stays_active_when_the_first_resumes() {
+fn standby_takes_over_within_700_ms_and_stays_active_when_the_first_resumes() {
     let mut proxies = [1, 2].map(Proxy::new);
     for step in 0..1200 {
         if step == 300 {
@@ -91,7 +91,7 @@ fn standby_takes_over_within_1_2_s_and_stays_active_when_the_first_resumes() {
         let active = run_step(&mut proxies, step);
         match step {
             200..300 => assert_eq!(active, [0]),
-            420.. => assert_eq!(active, [1], "step {step}"),
+            370.. => assert_eq!(active, [1], "step {step}"),
             _ => {}
         }
     }

@@ -175,7 +175,7 @@ impl Schedule {
     }
 
     /// Selects the first time after `now` that is a whole number of periods before the next renewal.
-    fn plan_sync(&mut self, now: MonotonicTime, period_max: Duration) {
+    pub(super) fn plan_sync(&mut self, now: MonotonicTime, period_max: Duration) {
         let period = divide_renewal_interval(self.interval, period_max);
         // Rounding and lateness must not cause two syncs in a row.
         let remaining = self

@@ -8,7 +8,7 @@ use core::time::Duration;
 
 use qlease_core::MonotonicTime;
 use qlease_core::radio::{CookieReply, START_DELAY_MAX};
-use qlease_core::session::{SyncItem, SyncKind};
+use qlease_core::session::{POSE_PERIOD_DEFAULT, SyncItem, SyncKind};
 
 use super::Robot;
 use crate::policy::{IDLE_ROUND_TRIP_MAX, REPLY_TIMEOUT_MAX};
@@ -17,6 +17,14 @@ use crate::policy::{IDLE_ROUND_TRIP_MAX, REPLY_TIMEOUT_MAX};
 const FULL_QUEUE_DELAY: Duration = Duration::from_millis(15);
 
 impl Robot {
+    /// Makes a new robot ignore the delay of its start, and plan its first sync for a pose. It is for a
+    /// core on a wired network, whose first round trip shows no queue on any radio.
+    pub fn start_at_once(&mut self, now: MonotonicTime) {
+        self.pending_start_time = None;
+        self.schedule_hellos(now);
+        self.renewal.plan_first_sync(now, POSE_PERIOD_DEFAULT);
+    }
+
     pub(super) fn begin_start(&mut self, now: MonotonicTime) {
         self.pending_start_time = Some(now);
         self.schedule_hellos(now + REPLY_TIMEOUT_MAX);
