@@ -279,6 +279,8 @@ def test_missing_zone_and_lost_quorum_limit_a_vehicle_but_pause_none(site: Clust
         lambda: "zone_not_admitted" in site.run_qlease("robot explain acme.17 -o json").stdout,
         "operators see the missing zone",
     )
+    site.submit_change("site set-policy north --conservative-speed-m-s 5")
+    wait_until(lambda: warehouse.get_advisory("17")["speed_limit_m_s"] == 0.5, "the bound applies")
     site.submit_change("robot admit acme.17 --to-zone aisle")
     warehouse.wait_for_reason("17", None)
 

@@ -197,6 +197,7 @@ class ProxiedSite:
         self.broker.wait_for_log("running")
         self.fleet_manager = Observer(self.sandbox, "qlease/+/vehicles/#", username="fleet-manager")
         site.submit_change("robot join-token create --site north --zone dock --proxied --out token")
+        self.viewer = site.add_operator("proxy", "--site=north", role="viewer")
         self.agent: Agent = site.start_agents("observer")[0]
 
     @staticmethod
@@ -207,7 +208,7 @@ class ProxiedSite:
 
     def start_proxy(self, *options: str) -> Process:
         return start_proxy(
-            self.site,
+            self.viewer,
             *("--state-dir=proxy", "--token-file=token", *options),
             versions=["2.1.0", "3.0.0"],
             MQTT_USERNAME="qlease-proxy",

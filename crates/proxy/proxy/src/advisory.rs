@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qlease_agent::protocol::LimitReason;
 use qlease_core::{ClockReading, MonotonicTime, RobotId};
-use qlease_robot::{ConservativeReason, RobotSettings};
+use qlease_robot::ConservativeReason;
 use qlease_vehicle::{PositionFault, format_timestamp};
 use serde::Serialize;
 
@@ -42,36 +42,33 @@ struct Advisory<'a> {
 #[derive(Default)]
 pub struct AdvisoryState {
     cause: Option<LimitCause>,
-    policy_speed_mm_s: Option<u16>,
+    speed_m_s: f64,
     valid_until: MonotonicTime,
 }
 
 impl AdvisoryState {
-    /// Returns the message that is due. `verdict` has the end of the vehicle's lease.
+    /// Returns the message that is due. `verdict` has the end of the vehicle's lease, and `speed_m_s` is
+    /// the conservative speed.
     pub fn poll_message(
         &mut self,
         now: ClockReading,
         robot_id: &RobotId,
         verdict: Result<MonotonicTime, LimitCause>,
-        policy_speed_mm_s: Option<u16>,
+        speed_m_s: f64,
     ) -> Option<String> {
         let valid_until = verdict
             .unwrap_or(MonotonicTime::MAX)
             .min(now.monotonic + VALIDITY_MAX);
         let is_renewal =
             self.valid_until < now.monotonic + RENEWAL_MARGIN && self.valid_until < valid_until;
-        if !is_renewal && (self.cause, self.policy_speed_mm_s) == (verdict.err(), policy_speed_mm_s)
-        {
+        if !is_renewal && (self.cause, self.speed_m_s) == (verdict.err(), speed_m_s) {
             return None;
         }
         *self = Self {
             cause: verdict.err(),
-            policy_speed_mm_s,
+            speed_m_s,
             valid_until,
         };
-        let default_speed_m_s = RobotSettings::default().conservative_speed_m_s;
-        let speed_m_s =
-            policy_speed_mm_s.map_or(default_speed_m_s, |speed| f64::from(speed) / 1000.0);
         let advisory = Advisory {
             robot_id,
             speed_limit_m_s: self.cause.map(|_| speed_m_s),

@@ -140,8 +140,11 @@ impl Fleet {
             Event::Message(message) => self.handle_message(&message),
             Event::Connected(client) => {
                 let now = read_monotonic_time();
-                self.leadership = (self.vouching.as_ref())
-                    .map(|vouching| Leadership::new(&self.site_name, vouching, &client, now));
+                self.leadership = (self.vouching.as_ref()).map(|vouching| {
+                    let tag = vouching.key.compute_tag(&self.interfaces);
+                    let topic = format!("qlease/{}/proxies/{tag}", self.site_name);
+                    Leadership::new(topic, vouching, &client, now)
+                });
                 self.client = Some(client);
                 self.vehicles.values_mut().for_each(Vehicle::reset_session);
                 self.advance_time();

@@ -2,6 +2,7 @@
 //!
 //! Nothing else about a vehicle is stored, so a standby needs only a copy of this file.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::Path;
 
@@ -13,6 +14,7 @@ use qlease_robot::RobotKey;
 use serde::{Deserialize, Serialize};
 
 use crate::generate_bytes;
+use crate::topics::Interface;
 
 const FILE_NAME: &str = "proxy.key";
 
@@ -62,9 +64,10 @@ impl ProxyKey {
         RobotKey::from_seed(&seed.0)
     }
 
-    /// Returns a public name of the key, which proxies share only if they run the same robots.
-    pub fn compute_tag(&self) -> String {
-        let digest = Digest::compute("qlease/proxy-tag", &self.proxy_secret_seed);
+    /// Returns a public name that proxies share if they have the same key and read the same topics.
+    pub fn compute_tag(&self, interfaces: &[Interface]) -> String {
+        let prefixes = BTreeSet::from_iter(interfaces.iter().map(|interface| &interface.prefix));
+        let digest = Digest::compute("qlease/proxy-tag", &(self.proxy_secret_seed, prefixes));
         format!("{:.16}", digest.to_string())
     }
 }

@@ -31,6 +31,8 @@ pub struct VehicleSettings {
     /// `stateRequest`. It is unset because a clock that is further ahead would hide an equal delay; set
     /// it only for a vehicle that answers no request. See `journal/vehicle-proxy.md`.
     pub clock_error_ms: Option<u16>,
+    /// The most to which the site's policy may raise the advisory conservative speed.
+    pub conservative_speed_max_m_s: f64,
     /// The site's name for each map that the vehicle calls otherwise.
     pub map_ids: BTreeMap<String, String>,
 }
@@ -45,6 +47,7 @@ impl Default for VehicleSettings {
             centre_offset_m: [0.0; 2],
             position_age_ms: 0,
             clock_error_ms: None,
+            conservative_speed_max_m_s: 0.5,
             map_ids: BTreeMap::new(),
         }
     }
@@ -64,6 +67,12 @@ impl VehicleSettings {
         check_range("position_age_ms", self.position_age_ms.into(), 0.0, 250.0)?;
         let clock_error_ms = self.clock_error_ms.unwrap_or_default();
         check_range("clock_error_ms", clock_error_ms.into(), 0.0, 250.0)?;
+        check_range(
+            "conservative_speed_max_m_s",
+            self.conservative_speed_max_m_s,
+            0.01,
+            32.0,
+        )?;
         for offset_m in self.centre_offset_m {
             check_range("centre_offset_m", offset_m, -20.0, 20.0)?;
         }

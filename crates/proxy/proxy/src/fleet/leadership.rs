@@ -34,8 +34,7 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(site_name: &str, vouching: &Vouching, client: &Client, now: MonotonicTime) -> Self {
-        let topic = format!("qlease/{site_name}/proxies/{}", vouching.key.compute_tag());
+    pub fn new(topic: String, vouching: &Vouching, client: &Client, now: MonotonicTime) -> Self {
         client.set_subscription(topic.clone(), true);
         Self {
             topic,

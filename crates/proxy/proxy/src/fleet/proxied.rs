@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use qlease_agent::protocol::LimitReason;
 use qlease_core::{ClockReading, Digest, MonotonicTime, RobotId};
-use qlease_robot::ConservativeReason;
+use qlease_robot::{ConservativeReason, RobotSettings};
 use qlease_vehicle::{MessageError, PositionFault, PositionTracker, Report, VehicleName};
 use serde_json::{Map, Value};
 
@@ -37,6 +37,7 @@ pub struct ProxiedVehicle {
     /// The core, or why the vehicle has none.
     core: Result<RobotTask, LimitCause>,
     policy_speed_mm_s: Option<u16>,
+    speed_max_m_s: f64,
     heard_at: Option<MonotonicTime>,
     advisory: AdvisoryState,
     logged_verdict: Option<Result<(), LimitCause>>,
@@ -53,6 +54,7 @@ impl ProxiedVehicle {
         Self {
             name: name.clone(),
             site: vouching.site.clone(),
+            speed_max_m_s: settings.conservative_speed_max_m_s,
             positions: PositionTracker::new(settings, u128::from_le_bytes(generate_bytes())),
             join_claim: (
                 robot_id.clone(),
@@ -173,7 +175,15 @@ impl ProxiedVehicle {
             return None;
         }
         self.log_verdict(now.monotonic, verdict.map(drop));
-        (self.advisory).poll_message(now, &self.robot_id, verdict, self.policy_speed_mm_s)
+        let default_speed_m_s = RobotSettings::default().conservative_speed_m_s;
+        let speed_m_s =
+            (self.policy_speed_mm_s).map_or(default_speed_m_s, |speed| f64::from(speed) / 1000.0);
+        (self.advisory).poll_message(
+            now,
+            &self.robot_id,
+            verdict,
+            speed_m_s.min(self.speed_max_m_s),
+        )
     }
 
     /// Returns the end of the vehicle's lease, unless it should be slow.
