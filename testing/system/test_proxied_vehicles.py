@@ -236,7 +236,7 @@ def test_faulty_vehicle_and_broker_restart_affect_no_other_vehicle(site: Cluster
     # The access rules discard this.
     bad.client.publish(f"{good.topic_prefix}/connection", '{"connectionState":"OFFLINE"}')
     topic, nested = f"{bad.topic_prefix}/visualization", b"[" * 100_000
-    for payload in b'{"timestamp":', b"\xff\xfe\xff", nested, b" " * (2 << 20), b" " * (9 << 20):
+    for payload in b'{"timestamp":', b"\xff\xfe\xff", nested, b" " * (3 << 19), b" " * (9 << 20):
         bad.client.publish(topic, payload)
     proxy.wait_for_log(f"ignoring a message on {topic}")
     for _ in range(5000):

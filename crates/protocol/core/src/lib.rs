@@ -48,6 +48,8 @@ pub mod rate_limit;
 pub mod session;
 pub mod signature;
 #[cfg(feature = "std")]
+pub mod signature_cache;
+#[cfg(feature = "std")]
 pub mod signing_key;
 mod simulated_signature;
 pub mod site_map;

@@ -271,6 +271,13 @@ impl PublicKey {
 impl SignatureSuite {
     #[cfg(feature = "std")]
     fn is_valid_signature(self, key: &[u8], message: &[u8], signature: &[u8]) -> bool {
+        crate::signature_cache::verify_once((self, key, message, signature), || {
+            self.verify_uncached(key, message, signature)
+        })
+    }
+
+    #[cfg(feature = "std")]
+    fn verify_uncached(self, key: &[u8], message: &[u8], signature: &[u8]) -> bool {
         use aws_lc_rs::signature::{ML_DSA_44, ML_DSA_65, UnparsedPublicKey};
 
         let algorithm = match self {

@@ -9,7 +9,7 @@ use qlease_config::CellName;
 use qlease_monitoring::LogArguments;
 use qlease_vehicle::{VdaVersion, is_topic_level};
 
-use crate::broker::BrokerOptions;
+use crate::broker::{BrokerOptions, PACKET_SIZE_MAX};
 use crate::tls::create_tls_config;
 use crate::topics::{Interface, Protocol};
 
@@ -167,6 +167,7 @@ impl BrokerArguments {
         Ok(BrokerOptions {
             host: self.broker_host.clone(),
             port: self.get_port(),
+            packet_size_max: PACKET_SIZE_MAX,
             credentials: read_variable("MQTT_USERNAME")
                 .map(|name| (name, read_variable("MQTT_PASSWORD").unwrap_or_default())),
             tls: create_tls(self.certificate_file.as_ref())?,

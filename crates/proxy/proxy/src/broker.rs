@@ -6,11 +6,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use qlease_core::Backoff;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep};
 
 use self::session::SessionError;
-pub use self::session::{BrokerOptions, Client, Message};
+pub use self::session::{BrokerOptions, Client, Message, PACKET_SIZE_MAX};
 
 pub const RECONNECT_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
@@ -38,6 +38,23 @@ pub fn spawn_connection(
     let (sender, events) = mpsc::channel(EVENT_COUNT_MAX);
     tokio::spawn(async move { keep_session(&options, checks_anonymous_access, &sender).await });
     events
+}
+
+/// Keeps a session that only publishes. A broker reads each connection in turn, so bulk traffic needs its own.
+pub fn spawn_publisher(options: BrokerOptions) -> watch::Receiver<Option<Client>> {
+    let (sender, clients) = watch::channel(None);
+    tokio::spawn(async move {
+        loop {
+            // The main session reports the broker's faults.
+            if let Ok((client, mut session)) = options.open_session().await {
+                sender.send_replace(Some(client));
+                while session.receive_message().await.is_ok() {}
+                sender.send_replace(None);
+            }
+            sleep(RECONNECT_BACKOFF.compute_delay(u32::MAX)).await;
+        }
+    });
+    clients
 }
 
 async fn keep_session(

@@ -18,14 +18,17 @@ use crate::topics::{Interface, parse_topic};
 const SCAN_DURATION: Duration = Duration::from_millis(300);
 /// The whole period is no multiple of a usual message interval, so slower vehicles are found in turn.
 const SCAN_PAUSE: Duration = Duration::from_millis(1930);
+/// A `connection` or `visualization` message fits, and a flood of large messages costs nothing.
+const SCANNED_PACKET_SIZE_MAX: u32 = 16 << 10;
 pub const QUEUE_LENGTH_MAX: usize = 4096;
 
 /// Sends each vehicle's name to `discoveries`, in each scan that finds it.
 pub async fn scan_topics(
-    options: BrokerOptions,
+    mut options: BrokerOptions,
     interfaces: Vec<Interface>,
     discoveries: mpsc::Sender<VehicleName>,
 ) {
+    options.packet_size_max = SCANNED_PACKET_SIZE_MAX;
     loop {
         // The fleet's own session reports the broker's faults.
         if let Ok((client, mut session)) = options.open_session().await {

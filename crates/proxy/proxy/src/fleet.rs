@@ -46,6 +46,8 @@ pub struct Vouching {
     pub site: Arc<SharedSite>,
     pub core_runtime: Handle,
     pub join_claims: watch::Sender<JoinClaims>,
+    /// Thousands of advisory limits a second must delay no pause and no heartbeat.
+    pub advisory_client: watch::Receiver<Option<Client>>,
 }
 
 pub struct Fleet {
@@ -208,12 +210,15 @@ impl Fleet {
         if !vouching.site.is_active(now.monotonic) {
             return;
         }
+        let advisory_client = vouching.advisory_client.borrow();
         for vehicle in self.vehicles.values_mut() {
             let Some(proxied) = &mut vehicle.proxied else {
                 continue;
             };
             proxied.update_core(now.monotonic);
-            if let Some(payload) = proxied.poll_advisory(now) {
+            if let Some(client) = &*advisory_client
+                && let Some(payload) = proxied.poll_advisory(now)
+            {
                 let topic = format!("qlease/{}/vehicles/{}/limit", self.site_name, vehicle.name);
                 client.publish_message(topic, payload);
             }

@@ -60,6 +60,7 @@ fn main() {
 
 fn start_threads(arguments: &Arguments) -> anyhow::Result<()> {
     qlease_net::raise_file_limit();
+    qlease_core::signature_cache::enable_signature_cache();
     let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let core_runtime = Builder::new_multi_thread()
         .worker_threads(thread_count.min(CORE_THREAD_COUNT_MAX))
@@ -92,6 +93,7 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
             site: site.clone(),
             core_runtime,
             join_claims: join_sender,
+            advisory_client: broker::spawn_publisher(broker.clone()),
         }),
     };
     let is_vouching = vouching.is_some();

@@ -57,6 +57,7 @@ export const createRobotColumns = (robots) => ({
       : zones.join(", ") || null,
   Labels: (robot) => formatLabels(robot.labels) || null,
   ...(robots.some(({ until }) => until) && { Until: ({ until }) => (until ? createTime(until) : null) }),
+  ...(robots.some(({ proxied }) => proxied) && { Proxied: ({ proxied }) => (proxied ? "Yes" : null) }),
 });
 
 /** @type {PageFactory} */

@@ -19,7 +19,7 @@ use crate::generate_bytes;
 const KEEPALIVE: Duration = Duration::from_secs(5);
 const CONNECTION_TIMEOUT_S: u64 = 4;
 /// It exceeds the largest message that is decoded, so that the proxy can report a larger one.
-const PACKET_SIZE_MAX: u32 = 4 << 20;
+pub const PACKET_SIZE_MAX: u32 = 2 * qlease_vehicle::MESSAGE_SIZE_MAX as u32;
 /// The limit of MQTT itself. A lower one would let one vehicle end an MQTT 3.1.1 session.
 const LEGACY_PACKET_SIZE_MAX: usize = 1 << 28;
 /// Four packets for each vehicle.
@@ -29,6 +29,8 @@ const REQUEST_COUNT_MAX: usize = 1 << 16;
 pub struct BrokerOptions {
     pub host: String,
     pub port: u16,
+    /// An MQTT 5 broker discards larger messages.
+    pub packet_size_max: u32,
     /// The user name and the password.
     pub credentials: Option<(String, String)>,
     pub tls: Option<Arc<ClientConfig>>,
@@ -98,7 +100,7 @@ impl BrokerOptions {
             .set_connection_timeout(CONNECTION_TIMEOUT_S)
             // The default allocates a table of 65,535 messages, which only QoS 1 and 2 need.
             .set_outgoing_inflight_upper_limit(100)
-            .set_max_packet_size(Some(PACKET_SIZE_MAX));
+            .set_max_packet_size(Some(self.packet_size_max));
         if let Some((name, password)) = &self.credentials {
             options.set_credentials(name, password);
         }
