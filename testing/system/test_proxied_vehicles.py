@@ -220,10 +220,13 @@ def test_standby_takes_over_and_the_resumed_proxy_yields(site: Cluster) -> None:
     first.wait_for_log("this proxy is the standby")
     second.kill_process()
     wait_for_takeover()
-    assert [gateway.read_metric("qlease_gateway_cloned_keys") for gateway in site.gateways] == [
-        0,
-        0,
-    ]
+    assert_holds(
+        lambda: all(
+            gateway.read_metric("qlease_gateway_cloned_keys") == 0 for gateway in site.gateways
+        ),
+        "no gateway reports a cloned key",
+        8,
+    )
 
 
 def test_faulty_vehicle_and_broker_restart_affect_no_other_vehicle(site: Cluster) -> None:

@@ -113,7 +113,7 @@ impl RobotTask {
 }
 
 impl Driver {
-    /// Runs one core for each cluster in turn. A recovery starts a new cluster.
+    /// Runs one core for each cluster and generation in turn. A recovery starts a new cluster.
     async fn run_cores(self) {
         let mut bundles = self.site.bundle.subscribe();
         loop {
@@ -151,10 +151,11 @@ impl Driver {
         robot.into()
     }
 
-    /// Returns once the site belongs to another cluster.
+    /// Returns once the site belongs to another cluster, or another proxy may have run the vehicle.
     async fn drive_core(&self, robot: &mut Robot, mut socket: UdpSocket) {
         let (mut bundles, mut gateways) =
             (self.site.bundle.subscribe(), self.site.gateways.subscribe());
+        let generation = self.site.get_generation();
         bundles.mark_changed();
         gateways.mark_changed();
         // The extra byte lets the decoder see that a truncated datagram was too large.
@@ -174,6 +175,9 @@ impl Driver {
                 timer.as_mut().reset(Instant::now());
                 continue;
             };
+            if self.site.get_generation() != generation {
+                return;
+            }
             if bundles.has_changed().unwrap_or_default() {
                 let cluster = bundles
                     .borrow_and_update()

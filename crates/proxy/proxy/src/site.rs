@@ -25,6 +25,8 @@ pub struct SharedSite {
     pub revocation_hints: Notify,
     /// The end of this proxy's claim, after which a standby may run the cores.
     active_deadline_us: AtomicU64,
+    /// Increases whenever another proxy may have run the cores.
+    generation: AtomicU64,
     /// The map that a verified lease has named, and that `map` lacks.
     requested_map: watch::Sender<Option<Digest>>,
     map: RwLock<Option<(Digest, Arc<ZoneLocator>)>>,
@@ -38,17 +40,27 @@ impl SharedSite {
             gateways: Default::default(),
             revocation_hints: Notify::new(),
             active_deadline_us: AtomicU64::new(0),
+            generation: AtomicU64::new(0),
             requested_map: Default::default(),
             map: RwLock::new(None),
         }
     }
 
     pub fn is_active(&self, now: MonotonicTime) -> bool {
-        now.as_micros() < self.active_deadline_us.load(Ordering::Relaxed)
+        now.as_micros() < self.active_deadline_us.load(Ordering::SeqCst)
     }
 
     pub fn set_active_deadline(&self, deadline: MonotonicTime) {
-        (self.active_deadline_us).store(deadline.as_micros(), Ordering::Relaxed);
+        (self.active_deadline_us).store(deadline.as_micros(), Ordering::SeqCst);
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::SeqCst)
+    }
+
+    /// Replaces each core before it next runs. Gateways would report an older one that resumes as a clone.
+    pub fn advance_generation(&self) {
+        self.generation.fetch_add(1, Ordering::SeqCst);
     }
 
     /// Adopts a verified `bundle` if it is a later epoch of the current cluster.

@@ -69,8 +69,8 @@ impl Election {
         }
     }
 
-    /// Handles a heartbeat that is not retained.
-    pub fn handle_heartbeat(&mut self, now: MonotonicTime, heartbeat: Heartbeat) {
+    /// Handles a heartbeat that is not retained. Returns whether it is another proxy's claim.
+    pub fn handle_heartbeat(&mut self, now: MonotonicTime, heartbeat: Heartbeat) -> bool {
         let expiry = now + CLAIM_DURATION + CLAIM_MARGIN;
         if heartbeat.instance_id == self.instance_id && heartbeat.sent_at <= now {
             self.echoed_at = Some(heartbeat.sent_at);
@@ -84,7 +84,9 @@ impl Election {
             if heartbeat.instance_id < self.instance_id {
                 self.senior_expiry = expiry;
             }
+            return true;
         }
+        false
     }
 
     /// Returns until when this proxy is active, if it is at `now`.

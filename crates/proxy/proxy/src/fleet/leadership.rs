@@ -35,6 +35,7 @@ pub struct Leadership {
 
 impl Leadership {
     pub fn new(topic: String, vouching: &Vouching, client: &Client, now: MonotonicTime) -> Self {
+        vouching.site.advance_generation();
         client.set_subscription(topic.clone(), true);
         Self {
             topic,
@@ -62,7 +63,9 @@ impl Leadership {
         if let Ok(heartbeat) = serde_json::from_slice(&message.payload)
             && !message.is_retained
         {
-            self.election.handle_heartbeat(now, heartbeat);
+            if self.election.handle_heartbeat(now, heartbeat) {
+                self.site.advance_generation();
+            }
             self.publish_deadline(now);
         }
     }
