@@ -3,7 +3,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { clickButton, clickLink, cluster, page, saveScreenshot, TIMEOUT_MS, waitForText } from "./fixture.js";
+import {
+  clickButton,
+  clickLink,
+  cluster,
+  page,
+  saveScreenshot,
+  waitForStatistic,
+  waitForText,
+} from "./fixture.js";
 
 const readJson = (...args) => JSON.parse(cluster.runProgram(...args, "--output", "json"));
 
@@ -13,29 +21,28 @@ async function signChange(expectedText) {
   await waitForText(expectedText);
 }
 
-test(
-  "the site page counts the time of a revoked robot, and leads to the policy",
-  { timeout: TIMEOUT_MS },
-  async () => {
-    cluster.runProgram("robot", "revoke", "north-0001", "--reason", "test", "--yes");
-    while (!cluster.runProgram("site", "limited-time", "north", "--output", "json").includes("no_grant"))
-      await page.waitForTimeout(200);
-    await page.goto(cluster.url);
-    await page.goto(`${cluster.origin}/#/fleet/north`);
-    await page.getByRole("cell", { name: "no grant" }).waitFor();
-    await saveScreenshot("limited-time");
-    await clickLink("Policy…");
-    await page.getByLabel("Conservative speed").fill("0.4");
-    await page.getByLabel("Observe-only mode").selectOption("Ended");
-    await signChange("The change is acknowledged.");
-    const {
-      conservative_speed_m_s: speed,
-      enforce,
-      separation_m: separation,
-    } = readJson("site", "show", "north");
-    assert.deepEqual([speed, enforce, separation], [0.4, true, null]);
-  },
-);
+test("the site page counts the time of a revoked robot, and leads to the policy", async () => {
+  // A robot that is revoked before its first session cannot report.
+  await page.goto(cluster.url);
+  await waitForStatistic("Normal", 180);
+  cluster.runProgram("robot", "revoke", "north-0001", "--reason", "test", "--yes");
+  while (!cluster.runProgram("site", "limited-time", "north", "--output", "json").includes("no_grant"))
+    await page.waitForTimeout(200);
+  await page.goto(cluster.url);
+  await page.goto(`${cluster.origin}/#/fleet/north`);
+  await page.getByRole("cell", { name: "no grant" }).waitFor();
+  await saveScreenshot("limited-time");
+  await clickLink("Policy…");
+  await page.getByLabel("Conservative speed").fill("0.4");
+  await page.getByLabel("Observe-only mode").selectOption("Ended");
+  await signChange("The change is acknowledged.");
+  const {
+    conservative_speed_m_s: speed,
+    enforce,
+    separation_m: separation,
+  } = readJson("site", "show", "north");
+  assert.deepEqual([speed, enforce, separation], [0.4, true, null]);
+});
 
 test("an operator gets an hourly limit, and keeps its sites", async () => {
   cluster.addOperator("detector", "responder", "north");

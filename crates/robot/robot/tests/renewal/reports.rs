@@ -1,7 +1,7 @@
 //! The status reports of a revoked robot.
 
 use qlease_core::session::{SessionRequest, Sync, SyncItem, decode_unverified_request};
-use qlease_core::status::{Report, SlowdownReason};
+use qlease_core::status::{LimitCause, LimitedTimeTotals, Report, SlowdownReason};
 use qlease_core::{ClockReading, MonotonicTime};
 use qlease_fixtures::TestCluster;
 use qlease_robot::ConservativeReason;
@@ -9,8 +9,8 @@ use qlease_robot::ConservativeReason;
 use crate::harness::{CHAIN_LENGTH, Harness};
 use crate::site::{ScriptedSite, get_gateway_address, get_true_time};
 
-/// Revokes a robot, and returns all its reports.
-fn collect_reports(is_observe_only: bool) -> Vec<Report> {
+/// Revokes a robot after 12 of 40 s, and returns all its syncs with a report.
+fn collect_reports(is_observe_only: bool) -> Vec<Sync> {
     let Harness {
         mut site,
         mut robot,
@@ -18,7 +18,7 @@ fn collect_reports(is_observe_only: bool) -> Vec<Report> {
     } = Harness::new(CHAIN_LENGTH, |config| config.gateways.truncate(1));
     robot.set_observe_only(is_observe_only);
     let mut reports = Vec::new();
-    for now_ms in (100_000..120_000).step_by(5) {
+    for now_ms in (100_000..140_000).step_by(5) {
         let now = MonotonicTime::from_millis(now_ms);
         let clock = ClockReading {
             monotonic: now,
@@ -33,15 +33,11 @@ fn collect_reports(is_observe_only: bool) -> Vec<Report> {
             let answers =
                 site.handle_datagram(now, 0, ([127, 0, 0, 2], 1).into(), &transmit.payload);
             replies.extend(answers);
-            if let Ok((
-                _,
-                SessionRequest::Sync(Sync {
-                    report: Some(report),
-                    ..
-                }),
-            )) = decode_unverified_request(&transmit.payload)
+            if let Ok((_, SessionRequest::Sync(sync))) =
+                decode_unverified_request(&transmit.payload)
+                && sync.report.is_some()
             {
-                reports.push(report);
+                reports.push(sync);
             }
         }
         for (index, _, datagram) in replies {
@@ -56,7 +52,8 @@ fn collect_reports(is_observe_only: bool) -> Vec<Report> {
 #[test]
 fn revoked_robot_reports_the_reason_and_whether_it_enforces_the_limit() {
     for is_observe_only in [false, true] {
-        let reports = collect_reports(is_observe_only);
+        let syncs = collect_reports(is_observe_only);
+        let reports: Vec<Report> = syncs.iter().filter_map(|sync| sync.report).collect();
         assert_eq!(
             reports.last().unwrap().status.conservative_reason,
             Some(SlowdownReason::Renewal(ConservativeReason::NoGrant))
@@ -67,6 +64,37 @@ fn revoked_robot_reports_the_reason_and_whether_it_enforces_the_limit() {
                 .all(|report| report.is_observe_only == is_observe_only)
         );
     }
+}
+
+#[test]
+fn revoked_robot_keeps_reporting_its_limited_time_in_few_bytes() {
+    let (mut totals, mut size) = (LimitedTimeTotals::default(), 0);
+    for item in collect_reports(false).iter().flat_map(|sync| &sync.items) {
+        if let SyncItem::LimitedTime(batch) = item {
+            totals.add_batch(batch);
+            size += borsh::object_length(item).unwrap();
+        }
+    }
+    let cause = LimitCause {
+        reason: SlowdownReason::Renewal(ConservativeReason::NoGrant),
+        zone: None,
+    };
+    let get_total_ms = |cause| {
+        totals
+            .durations_ms
+            .get(&(false, cause))
+            .copied()
+            .unwrap_or(0)
+    };
+    assert!(
+        (11_000..=15_000).contains(&get_total_ms(None)),
+        "{totals:?}"
+    );
+    assert!(
+        (15_000..=28_000).contains(&get_total_ms(Some(cause))),
+        "{totals:?}"
+    );
+    assert!(size <= 80, "{size} bytes in 40 s");
 }
 
 #[test]
@@ -142,5 +170,6 @@ fn unmatched_detections_are_sent_once_and_bounded() {
                 .unwrap();
         }
     }
+    items.retain(|item| !matches!(item, SyncItem::LimitedTime(_)));
     assert_eq!(items, [0, 1, 2, 3].map(|x| SyncItem::Unmatched([x, -7])));
 }
