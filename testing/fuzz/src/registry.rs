@@ -3,12 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use qlease_core::{Digest, Height, RobotId, SiteId, TrustBundle, WallTime, codec};
+use qlease_core::{
+    Admission, Digest, GrantTerms, Height, RobotId, SiteId, TrustBundle, WallTime, codec,
+};
 use qlease_dst::Setup;
 use qlease_fixtures::{create_enrol_action, create_zones};
 use qlease_registry::{
-    Command, ConfigurationChange, MemoryRecords, Query, RecordChange, Registry, RobotAction,
-    RobotChange, RobotFilter, SignedDecision, Table,
+    Command, ConfigurationChange, MemoryRecords, OperatorLimits, Query, RecordChange, Registry,
+    RobotAction, RobotChange, RobotFilter, SignedDecision, Table,
 };
 
 pub(crate) fn check_commands(input: &[u8]) -> bool {
@@ -57,6 +59,30 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             change: ConfigurationChange::SetApprovalThreshold(1),
         },
     ];
+    let limits = OperatorLimits {
+        end: None,
+        robots_per_hour: Some(1),
+        read_sites: None,
+    };
+    let author = Setup::get_operator_key()
+        .get_public_key()
+        .compute_fingerprint();
+    let limiting_commands = vec![
+        single_changes[0].clone(),
+        Command::ChangeRobots(vec![RobotChange {
+            robot_id: robot_id.clone(),
+            action: RobotAction::SetAdmission {
+                expected_version: 1,
+                site_id,
+                admission: create_ending_admission(),
+            },
+        }]),
+        Command::Configure {
+            expected_version: 0,
+            change: ConfigurationChange::SetOperatorLimits(author, limits),
+        },
+        Command::ChangeRobots(changes.to_vec()),
+    ];
     let queries = [
         Query::RobotHistory(robot_id),
         Query::RobotPage {
@@ -72,9 +98,22 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
     queries
         .iter()
         .flat_map(|query| {
-            [&single_changes, &other_commands].map(|commands| codec::encode(&(query, commands)))
+            [&single_changes, &other_commands, &limiting_commands]
+                .map(|commands| codec::encode(&(query, commands)))
         })
         .collect()
+}
+
+pub(crate) fn create_ending_admission() -> Admission {
+    let terms = GrantTerms::default()
+        .with_proxied(true)
+        .with_end(Some(WallTime::from_millis(9_000)))
+        .with_zone_end(&create_zones(&[0]), Some(WallTime::from_millis(5_000)))
+        .with_zone_end(&create_zones(&[1]), Some(WallTime::from_millis(7_000)));
+    Admission {
+        zones: create_zones(&[0, 1]),
+        terms,
+    }
 }
 
 /// Creates the whole life cycle of one robot.

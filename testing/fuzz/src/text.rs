@@ -46,6 +46,7 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
         | text.parse::<qlease_client::PastTime>().is_ok()
         | serde_json::from_str::<qlease_agent::protocol::Request>(text).is_ok()
         | serde_json::from_str::<qlease_agent::protocol::Response>(text).is_ok()
+        | text.parse::<qlease_client::EndTime>().is_ok()
         | text.parse::<Scenario>().is_ok()
         | parse_toml::<ReplicaConfig>(text).is_some()
         | parse_toml::<GatewayConfig>(text).is_some()
@@ -64,6 +65,13 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
             "id,site,zones,key_hash\r\nrobot-1,north,\"dock;lift\",{}\r\n",
             Digest::ZERO
         ),
+        &format!(
+            "id,site,zones,key_hash,until\na,north,dock,{},13/4/27\nb,north,dock,{},4-Mar-2027 5:00 PM\n",
+            Digest([1; 32]),
+            Digest([2; 32])
+        ),
+        "2027-03-04T17:00:00Z",
+        "1y 90d",
         "[::1]:7000",
         "vendor=acme",
         "0123456789ab.12.0.1800000000_ba9876543210.1.3.0",

@@ -13,9 +13,11 @@ use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
 use qlease_core::session::{Delivery, HandshakeReply, Hello, Sync, TaggedProofSet};
-use qlease_core::status::{SiteStatusRequest, SiteStatusResponse};
+use qlease_core::status::{
+    LimitedTimeBatch, LimitedTimeTotals, SiteStatusRequest, SiteStatusResponse,
+};
 use qlease_core::{
-    ClockReading, EpochChange, Lease, MonotonicTime, TimeCertificate, WallTime, codec,
+    Admission, ClockReading, EpochChange, Lease, MonotonicTime, TimeCertificate, WallTime, codec,
 };
 use qlease_dst::Node;
 use qlease_fixtures::TestCluster;
@@ -48,6 +50,8 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<Sync>(input)
         | check_round_trip::<TaggedProofSet>(input)
         | check_round_trip::<Delivery>(input)
+        | check_round_trip::<Admission>(input)
+        | check_round_trip::<LimitedTimeBatch>(input)
 }
 
 pub(crate) fn check_frame(input: &[u8]) -> bool {
@@ -64,6 +68,7 @@ pub(crate) fn check_frame(input: &[u8]) -> bool {
         | qlease_client::DeferredRemoval::decode(input).is_ok()
         | check_round_trip::<SiteStatusRequest>(input)
         | check_round_trip::<SiteStatusResponse>(input)
+        | codec::decode::<Option<LimitedTimeTotals>>(input, input.len()).is_ok()
         | check_round_trip::<ExposureQuery>(input)
         | check_exposure_response(input)
         | check_round_trip::<LogEntry>(input)
@@ -75,6 +80,7 @@ pub(crate) fn create_datagram_samples() -> Vec<Vec<u8>> {
         LEASE.encode(),
         codec::encode(&(LEASE.certificate.header.version, vec![&LEASE.grant])),
         codec::encode(&TestCluster::new(1).advance_epoch()),
+        codec::encode(&crate::registry::create_ending_admission()),
     ];
     list_recorded_messages()
         .filter(|message| check_datagram(message))
