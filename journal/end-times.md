@@ -18,6 +18,17 @@ that expiry is as much before that deadline, and a later one does not matter yet
 
 An ended robot keeps its certificate and its schedule. Treating its lease as expired on arrival would have started the retries of a failed renewal, from all such robots at once.
 
+`scenarios/scale/ending-grants.toml` ends 10,000 of 20,000 grants at one instant, with two Byzantine replicas and clocks 250 ms off. In virtual time with seed 1:
+
+| The 5 s from 1 s before the end | Without ends | With ends |
+|---|---|---|
+| Slowdowns and degraded time of the other robots | 0 | 0 |
+| Their limited time, at new contacts | 2.61% | 2.50% |
+| Their renewal p99 in the worse site | 109 ms | 111 ms |
+| Airtime of all robots | 930 µs/s | 930 µs/s |
+
+No verdict outlasted an end. A robot beside an ended one still slows down for it, as for a revoked one.
+
 ## Encoding
 
 A zone bitmap has at most 128 bytes, so a first byte above 128 announces terms. A grant without terms keeps its bytes and hash. The mark of a

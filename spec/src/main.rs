@@ -5,6 +5,7 @@
 mod authority;
 mod carry_over;
 mod clock_step;
+mod grant_end;
 mod holder;
 mod notice;
 mod robot;
@@ -21,6 +22,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::authority::AuthorityModel;
 use crate::carry_over::CarryOverModel;
 use crate::clock_step::ClockStepModel;
+use crate::grant_end::GrantEndModel;
 use crate::holder::HolderModel;
 use crate::notice::NoticeModel;
 use crate::robot::RobotModel;
@@ -106,6 +108,7 @@ fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResul
         Configuration::Notice => check_model(NoticeModel { rules }),
         Configuration::CarryOver => check_model(CarryOverModel { rules }),
         Configuration::Switch => check_model(SwitchModel { rules }),
+        Configuration::GrantEnd => check_model(GrantEndModel { rules }),
         Configuration::Transfer => check_model(TransferModel { rules }),
         _ => check_model(AuthorityModel {
             rules,

@@ -53,6 +53,9 @@ pub(crate) struct Rules {
     pub(crate) checks_header_chain: bool,
     pub(crate) checks_proof_window: bool,
     pub(crate) checks_removals_after_proof: bool,
+    pub(crate) limits_verdict_to_end: bool,
+    pub(crate) applies_allowance_to_end: bool,
+    pub(crate) lists_earlier_end_as_removal: bool,
     pub(crate) receives_revocations: bool,
     pub(crate) receives_only_same_robot: bool,
     pub(crate) departs_at_version: bool,
@@ -114,6 +117,9 @@ impl Default for Rules {
             checks_header_chain: true,
             checks_proof_window: true,
             checks_removals_after_proof: true,
+            limits_verdict_to_end: true,
+            applies_allowance_to_end: true,
+            lists_earlier_end_as_removal: true,
             receives_revocations: true,
             receives_only_same_robot: true,
             departs_at_version: true,
@@ -150,6 +156,8 @@ pub(crate) enum Configuration {
     Notice,
     /// A robot that keeps a neighbour's grant across site versions.
     CarryOver,
+    /// A robot whose neighbour's grant has an end.
+    GrantEnd,
     /// Cells between which a robot moves while it is revoked.
     Transfer,
     /// A robot that follows its moves between cells.
@@ -157,7 +165,7 @@ pub(crate) enum Configuration {
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 10] = [
+    pub(crate) const ALL: [Self; 11] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
@@ -166,6 +174,7 @@ impl Configuration {
         Self::Holder,
         Self::Notice,
         Self::CarryOver,
+        Self::GrantEnd,
         Self::Transfer,
         Self::Switch,
     ];
@@ -175,8 +184,8 @@ impl Configuration {
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 52] = {
-    use Configuration::{CarryOver, Chains, ClockStep, Holder, Notice, Reconfiguration, Robot, Signatures, Switch, Transfer};
+pub(crate) const MUTANTS: [Mutant; 55] = {
+    use Configuration::{CarryOver, Chains, ClockStep, GrantEnd, Holder, Notice, Reconfiguration, Robot, Signatures, Switch, Transfer};
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
         ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
@@ -217,6 +226,9 @@ pub(crate) const MUTANTS: [Mutant; 52] = {
         ("unchained-headers", CarryOver, |rules| rules.checks_header_chain = false),
         ("proof-before-gap", CarryOver, |rules| rules.checks_proof_window = false),
         ("proof-before-removal", CarryOver, |rules| rules.checks_removals_after_proof = false),
+        ("verdict-outlasts-end", GrantEnd, |rules| rules.limits_verdict_to_end = false),
+        ("end-without-allowance", GrantEnd, |rules| rules.applies_allowance_to_end = false),
+        ("earlier-end-is-no-removal", GrantEnd, |rules| rules.lists_earlier_end_as_removal = false),
         ("move-drops-revocations", Transfer, |rules| rules.receives_revocations = false),
         ("duplicate-replaces-departed", Transfer, |rules| rules.receives_only_same_robot = false),
         ("departure-without-version", Transfer, |rules| rules.departs_at_version = false),

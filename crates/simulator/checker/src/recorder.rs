@@ -85,6 +85,7 @@ pub struct HistoryRecorder {
     open_spans: HashMap<u32, LeaseSpan>,
     open_periods: HashMap<u32, NormalPeriod>,
     outages_us: HashMap<u32, Vec<Range<u64>>>,
+    grant_ends_us: HashMap<u32, u64>,
     header_expiries: HashMap<HeaderKey, u64>,
     history: History,
 }
@@ -121,13 +122,18 @@ impl HistoryRecorder {
         self.outages_us.entry(robot).or_default().push(period_us);
     }
 
+    /// Declares that the grant of `robot` ends at `end_us`, and that no decision extends it.
+    pub fn add_grant_end(&mut self, robot: u32, end_us: u64) {
+        self.grant_ends_us.insert(robot, end_us);
+    }
+
     /// Records that `robot` gave up its lease because of its gateways' notices (R12).
     pub fn record_withdrawal(&mut self, robot: u32, at_us: u64) {
         self.history.withdrawals.push(Withdrawal { robot, at_us });
     }
 
-    /// Records a trusting verdict, and checks that it ends with the observer's certificate (R4) and
-    /// with the target's last possible key proof (R9).
+    /// Records a trusting verdict, and checks that it ends with the observer's certificate (R4),
+    /// with the target's last possible key proof (R9) and with its grant (R15).
     pub fn record_trust(&mut self, trust: &TrustObservation) {
         self.history.trust_count += 1;
         let valid_until_us = trust.valid_until_us.max(trust.checked_at_us);
@@ -162,6 +168,7 @@ impl HistoryRecorder {
                 );
             }
         }
+        self.check_grant_end(trust.observer, trust.target, valid_until_us);
         if !self.is_robot_watched(trust.target) {
             return;
         }
@@ -243,7 +250,11 @@ impl HistoryRecorder {
 
     /// Records that `robot` was in normal mode during `period_us`, which follows its earlier periods.
     pub fn record_normal_mode(&mut self, robot: u32, period_us: Range<u64>) {
-        if !self.is_robot_watched(robot) || period_us.is_empty() {
+        if period_us.is_empty() {
+            return;
+        }
+        self.check_grant_end(robot, robot, period_us.end);
+        if !self.is_robot_watched(robot) {
             return;
         }
         let period = NormalPeriod {
@@ -281,6 +292,19 @@ impl HistoryRecorder {
         }
         history.compact_records();
         history
+    }
+
+    /// R15: `observer` relied on the grant of `target` until `until_us`.
+    fn check_grant_end(&mut self, observer: u32, target: u32, until_us: u64) {
+        if let Some(&end_us) = self.grant_ends_us.get(&target)
+            && until_us > end_us + CONVERSION_TOLERANCE_US
+        {
+            let description = format!(
+                "robot {observer} relied on the grant of robot {target} until {until_us}, past its end {end_us}"
+            );
+            let site = self.robots.get(&observer).map_or(0, |state| state.site);
+            (self.history.violations).add_violation(Promise::R15, site, end_us, description);
+        }
     }
 
     fn is_robot_watched(&self, robot: u32) -> bool {

@@ -25,6 +25,8 @@ pub enum Promise {
     R9,
     /// A detection is trusted only if an admitted robot was within the separation of it.
     P6,
+    /// No honest robot trusts a grant, or relies on its own, after the grant's end.
+    R15,
 }
 
 /// One breach of a promise.

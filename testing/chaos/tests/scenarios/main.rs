@@ -11,6 +11,7 @@ mod field;
 mod field_misses;
 mod field_runs;
 mod gateway_overload;
+mod grant_ends;
 mod harness;
 mod instruments;
 mod known_failures;

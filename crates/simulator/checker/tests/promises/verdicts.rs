@@ -18,6 +18,23 @@ fn r9_ends_trust_three_seconds_after_its_target_stops() {
 }
 
 #[test]
+fn r15_ends_trust_and_normal_mode_with_the_grant() {
+    for (end_ms, is_own_grant, expected) in [
+        (11_000, false, vec![]),
+        (10_990, false, vec![Promise::R15]),
+        (11_000, true, vec![]),
+        (10_990, true, vec![Promise::R15]),
+    ] {
+        let mut recorder = HistoryRecorder::new([]);
+        recorder.add_grant_end(if is_own_grant { OBSERVER } else { TARGET }, end_ms * 1000);
+        recorder.record_lease(&create_lease(OBSERVER, 10_000));
+        recorder.record_trust(&create_trust(10_000, 11_000));
+        recorder.record_normal_mode(OBSERVER, 10_000_000..11_000_000);
+        assert_eq!(find_broken_promises(&recorder.finish()), expected);
+    }
+}
+
+#[test]
 fn p6_needs_the_trusted_robot_within_the_separation_while_bounds_are_true() {
     for (distance_m, has_true_bounds, expected) in [
         (0.69, true, vec![]),

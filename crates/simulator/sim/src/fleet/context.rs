@@ -48,6 +48,9 @@ impl WorkerContext {
         let mut history = HistoryRecorder::new(fleet.options.watched_robots.iter().copied())
             .with_parameters(parameters);
         for robot in sites.clone().flat_map(|site| world.get_site_robots(site)) {
+            if let Some(end) = world.find_grant_end(robot) {
+                history.add_grant_end(robot, fleet.clock.to_wall_time(end).0);
+            }
             for outage in world.list_outages(robot) {
                 let [start, end] =
                     [outage.start, outage.end].map(|time| fleet.clock.to_wall_time(time).0);

@@ -8,7 +8,7 @@ use super::Attack;
 use crate::time::RunTime;
 
 /// The values of `kind` that [`FaultKind`] parses. Others belong to an [`crate::Extension`].
-pub(crate) const BUILT_IN_KINDS: [&str; 13] = [
+pub(crate) const BUILT_IN_KINDS: [&str; 14] = [
     "kill",
     "pause",
     "restart_all",
@@ -21,6 +21,7 @@ pub(crate) const BUILT_IN_KINDS: [&str; 13] = [
     "limit_radio",
     "limit_gateways",
     "impostor",
+    "end_grants",
     "external",
 ];
 
@@ -123,6 +124,11 @@ pub enum FaultKind {
         /// What they do.
         attack: Attack,
     },
+    /// Enrols robots with the fault's start as the end of their grants (R15). It needs virtual time.
+    EndGrants {
+        /// The affected robots.
+        robots: RobotSelector,
+    },
     /// A fault that something other than the simulator causes. It only marks the report.
     External {
         /// The fault's name in the report.
@@ -185,7 +191,8 @@ impl Fault {
             FaultKind::StopRobots { robots }
             | FaultKind::PauseRobots { robots }
             | FaultKind::DisconnectRobots { robots, .. }
-            | FaultKind::StepRobotClocks { robots, .. } => Some(robots),
+            | FaultKind::StepRobotClocks { robots, .. }
+            | FaultKind::EndGrants { robots } => Some(robots),
             _ => None,
         }
     }

@@ -245,6 +245,12 @@ impl Scenario {
             fault.duration_s.unwrap_or(0.0),
             0.0..=DURATION_MAX_S,
         )?;
+        if matches!(fault.kind, FaultKind::EndGrants { .. })
+            && (!self.virtual_time || fault.duration_s.is_some())
+        {
+            let message = "`end_grants` needs `virtual_time`, and has no `duration_s`";
+            return Err(ScenarioError::new("kind", message));
+        }
         if let Some(selector) = fault.get_robot_selector() {
             return self.validate_robot_selector(selector);
         }

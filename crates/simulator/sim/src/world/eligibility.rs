@@ -12,6 +12,7 @@ use crate::time::RunTime;
 /// A robot is eligible once it has been honest, admitted, running, connected and within its clock
 /// bound for this long.
 const QUALIFYING_TIME: Duration = Duration::from_millis(2_500);
+const CHECK_INTERVAL_US: i64 = 100_000;
 
 /// Decides whether any robot of the fleet is eligible. Faults and clocks follow from the scenario;
 /// admission and honesty are reported as the run proceeds.
@@ -67,7 +68,11 @@ impl Eligibility {
         let bound_us = i64::from(self.world.scenario.timing.drift_allowance_ms) * 1_000;
         let is_clock_within_bound = |time| clock.compute_error_us(time).abs() <= bound_us;
         let is_unaffected = self.world.list_robot_faults(robot).all(|fault| {
-            let period = fault.get_period();
+            let mut period = fault.get_period();
+            if matches!(fault.kind, FaultKind::EndGrants { .. }) {
+                // A verifier whose clock is ahead applies an end early (R15). Eligibility is read at each check.
+                period.start.0 -= 2 * bound_us + CHECK_INTERVAL_US;
+            }
             let is_clock_step = matches!(fault.kind, FaultKind::StepRobotClocks { .. });
             now < period.start
                 || period.end <= since

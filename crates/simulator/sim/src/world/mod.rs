@@ -133,7 +133,17 @@ impl World {
     }
 
     pub(crate) fn get_grant_terms(&self, robot: RobotIndex) -> qlease_core::GrantTerms {
-        qlease_core::GrantTerms::default().with_proxied(self.is_proxied(robot))
+        let end = self.find_grant_end(robot);
+        qlease_core::GrantTerms::default()
+            .with_proxied(self.is_proxied(robot))
+            .with_end(end.map(|end| RunClock::new_virtual(end).to_wall_time(end)))
+    }
+
+    /// Returns when an `end_grants` fault ends the grant of `robot`.
+    pub(crate) fn find_grant_end(&self, robot: RobotIndex) -> Option<RunTime> {
+        let faults = self.list_robot_faults(robot);
+        let ends = faults.filter(|fault| matches!(fault.kind, FaultKind::EndGrants { .. }));
+        ends.map(|fault| fault.get_period().start).min()
     }
 
     /// Returns the robot of `site` for which [`Self::get_robot_id`] gives `robot_id`.
