@@ -100,7 +100,8 @@ def run_benchmark(sandbox: Sandbox, arguments: argparse.Namespace) -> None:
     lane_count = arguments.vehicles // VEHICLES_PER_LANE
     Path("robots.csv").write_text(run_command(LOAD_PROGRAM, lane_count).stdout)
     cluster.submit_change("robot import robots.csv")
-    cluster.submit_change("robot join-token create --site north --zone dock --proxied --out token")
+    token_options = "--site north --zone dock --proxied --count 10000 --out token"
+    cluster.submit_change(f"robot join-token create {token_options}")
     options = [f"--trust-bundle-file={cluster.trust_bundle_file}"]
     options += [f"--gateway={address}" for address in addresses]
     load = sandbox.start_process("load", LOAD_PROGRAM, lane_count, *options)

@@ -24,7 +24,7 @@ class ProxiedFleet:
         config_file.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
         workspace.start_program("mosquitto", "-c", config_file).wait_for_log("running")
         options = [f"--site={SITE}", "--zone=zone-0", "--proxied", f"--out={token_file}", "--yes"]
-        workspace.run_qlease("robot", "join-token", "create", *options)
+        workspace.run_qlease("robot", "join-token", "create", "--count=10000", *options)
         token_option = f"--token-file={token_file}"
         workspace.start_program(
             QLEASE.with_name("qlease-vda5050"),

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 from typing import Any
 
-from .harness import Cluster, update_config, wait_until
+from .harness import Cluster, Console, update_config, wait_until
 
 
 def run_doctor(cluster: Cluster, config_file: Path | None = None) -> Any:
@@ -63,3 +63,32 @@ def test_gateways_of_swapped_sites_are_a_problem(cluster: Cluster) -> None:
         cluster.config_file, gateways={"north": [south.address], "south": [north.address]}
     )
     assert has_gateway_problem()
+
+
+def test_published_gateways_replace_a_missing_table(cluster: Cluster) -> None:
+    cluster.start_gateways(1)
+    cluster.submit_change("site set-gateways")
+    cluster.start_agents("amr-1")
+    operator = cluster.copy_operator("bare", gateways={})
+
+    def list_findings() -> list[str]:
+        return [
+            finding["code"] for finding in operator.read_json("robot explain amr-1")["findings"]
+        ]
+
+    wait_until(
+        lambda: not {"no_gateway", "no_report"} & set(list_findings()), "the robot's report is read"
+    )
+    operator.run_qlease("lease fetch amr-1 --out lease")
+    assert "are missing" not in str(
+        operator.read_json("robot explain amr-1 --contacts")["exposure"]
+    )
+    checks = {check["name"]: check["result"] for check in run_doctor(cluster, operator.config_file)}
+    assert "site north" not in checks
+    assert [result for name, result in checks.items() if name.startswith("published gateway")] == [
+        "ok"
+    ]
+    console = Console(operator)
+    wait_until(
+        lambda: console.call_api("/robots")[1]["robots"][0]["mode"] == "normal", "the mode is known"
+    )

@@ -1,6 +1,7 @@
 """Names in audit searches and in robots' histories."""
 
-from .harness import Cluster
+from .harness import Cluster, Console, wait_until
+from .test_restore import kill_replicas
 
 
 def test_search_for_an_existing_name_excludes_its_other_spellings(cluster: Cluster) -> None:
@@ -38,3 +39,44 @@ def test_retired_site_keeps_its_name(cluster: Cluster) -> None:
     cluster.submit_change("site retire south")
     for command in "operator list", f"decision status {move['digest']}", "robot explain amr-1":
         assert "south" in str(cluster.read_json(command)), command
+
+
+def test_zone_is_retired_only_while_nothing_uses_it(cluster: Cluster) -> None:
+    def list_zones() -> list[tuple[int, str]]:
+        return [(zone["id"], zone["name"]) for zone in cluster.read_json("zone list --site north")]
+
+    def check_refusal(command: str, cause: str) -> None:
+        result = cluster.submit_change(command, check=False)
+        assert result.returncode == 3 and cause in result.stdout + result.stderr
+
+    cluster.start_gateways(1)
+    first_zones = list_zones()
+    first_id = len(first_zones)
+    cluster.submit_change("zone create lfit,lift --site north")
+    cluster.import_robots(["amr-1"])
+    cluster.submit_change("robot admit amr-1 --to-zone lfit")
+    cluster.submit_change("robot revoke amr-1")
+    check_refusal("zone retire lfit --site north", "has the zone")
+    cluster.submit_change("robot remove-zones amr-1 --from-zone lfit")
+    cluster.submit_change("robot reinstate amr-1")
+    cluster.submit_change("robot join-token create --site north --zone lfit --out token")
+    check_refusal("zone retire lfit --site north", "has the zone")
+    cluster.submit_change("robot join-token revoke --token-file token")
+    cluster.submit_change("zone retire lfit --site north")
+
+    kill_replicas(cluster)
+    cluster.start_replicas()
+    wait_until(lambda: cluster.run_qlease("site list", check=False).returncode == 0, "a quorum")
+    assert list_zones() == [*first_zones, (first_id + 1, "lift")]
+    check_refusal("robot admit amr-1 --to-zone lfit", "does not exist")
+    cluster.submit_change("robot admit amr-1 --to-zone lift")
+    console = Console(cluster)
+    for listing in cluster.read_json("site list"), console.call_api("/overview")[1]["sites"]:
+        assert "lift" in str(listing) and "lfit" not in str(listing)
+    assert console.call_api("/sites/north/zones")[1][-1]["name"] == "lift"
+    assert "lfit" in str(cluster.read_json("robot explain amr-1")["history"])
+
+    cluster.submit_change("zone create lfit,yard --site north")
+    assert list_zones()[first_id:] == list(enumerate(["lfit", "lift", "yard"], first_id))
+    cluster.run_qlease("audit export --out archive")
+    cluster.run_qlease("audit verify archive --trust-bundle", cluster.trust_bundle_file)

@@ -2,6 +2,7 @@
 
 import collections
 import ctypes
+import json
 import math
 import multiprocessing
 import os
@@ -168,3 +169,22 @@ def test_duplicate_neighbour_id_is_distrusted(shared_cluster: Cluster) -> None:
     observer, neighbour = shared_cluster.start_agents("observer", "duplicated")
     wait_for_full_speed([observer, neighbour])
     assert not observer.has_full_speed(["duplicated", "duplicated"])
+
+
+def test_zone_ids_are_found_by_name(site: Cluster) -> None:
+    (agent,) = site.start_agents("amr-1")
+    python_client, c_client = qlease.Client(agent.socket_path), LibraryClient(agent)
+    zone_id = ctypes.c_uint16()
+    for zone in site.read_json("zone list --site north"):
+        assert python_client.find_zone(zone["name"]) == zone["id"]
+        status = c_client.library.qlease_find_zone(
+            c_client.handle, zone["name"].encode(), ctypes.byref(zone_id)
+        )
+        assert (status, zone_id.value) == (0, zone["id"])
+    with pytest.raises(ValueError, match="unknown"):
+        python_client.find_zone("yard")
+    assert c_client.library.qlease_find_zone(c_client.handle, b"yard", ctypes.byref(zone_id)) == 1
+    assert zone_id.value == 0xFFFF
+    assert json.loads(site.run_qlease("agent status -o json --config", agent.config_file).stdout)[
+        "zones"
+    ] == [0]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -98,6 +99,10 @@ def test_site_operator_reads_only_its_site_on_every_path(two_sites: Cluster) -> 
         in contractor.run_qlease("robot list --at", past_time, check=False).stderr
     )
     stream = contractor.start_qlease("audit list --follow --output json")
+    time.sleep(2)
+    refused_count = cluster.replicas[0].read_metric("qlease_replica_refused_requests_total")
+    time.sleep(2)
+    assert cluster.replicas[0].read_metric("qlease_replica_refused_requests_total") == refused_count
     cluster.submit_change("robot reinstate secret-1")
     contractor.submit_change("robot reinstate amr-2")
     wait_until(lambda: '"reinstate"' in stream.read_log(), "the stream has the reinstatement")

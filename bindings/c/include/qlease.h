@@ -233,6 +233,12 @@ void qlease_free_client(struct QleaseClient *client);
 // agent gives conservative mode, not an error.
 enum QleaseStatus qlease_get_motion(const struct QleaseClient *client, struct QleaseMotion *motion);
 
+// Stores in `*zone` the ID of the zone called `name`. It waits up to 3 s while the agent lacks the
+// names. On failure, it stores an ID that no zone has.
+enum QleaseStatus qlease_find_zone(const struct QleaseClient *client,
+                                   const char *name,
+                                   uint16_t *zone);
+
 // Stores in `*verdict` whether `robot_id` is trusted in `zone` now. It never waits for the agent.
 // On failure, the verdict is untrusted.
 enum QleaseStatus qlease_check_peer(const struct QleaseClient *client,

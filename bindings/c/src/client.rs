@@ -107,6 +107,23 @@ pub extern "C" fn qlease_get_motion(
     })
 }
 
+/// Stores in `*zone` the ID of the zone called `name`. It waits up to 3 s while the agent lacks the
+/// names. On failure, it stores an ID that no zone has.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn qlease_find_zone(
+    client: Option<&QleaseClient>,
+    name: *const c_char,
+    zone: Option<&mut MaybeUninit<u16>>,
+) -> QleaseStatus {
+    run_call(|| {
+        let zone = require_pointer(zone, "zone")?.write(u16::MAX);
+        // SAFETY: the crate's contract.
+        let name = unsafe { read_text(name, "name") }?;
+        *zone = require_pointer(client, "client")?.0.find_zone(name)?.0;
+        Ok(())
+    })
+}
+
 /// Stores in `*verdict` whether `robot_id` is trusted in `zone` now. It never waits for the agent.
 /// On failure, the verdict is untrusted.
 #[unsafe(no_mangle)]

@@ -96,6 +96,12 @@ impl Client {
             .create_object(python, Motion(motion.mode))
     }
 
+    /// Return the ID of the zone called `name`. Wait up to 3 s while the agent lacks the names.
+    fn find_zone(&self, python: Python<'_>, name: &str) -> PyResult<u16> {
+        let zone = python.detach(|| self.0.find_zone(name));
+        Ok(zone.map_err(convert_client_error)?.0)
+    }
+
     /// Return whether `robot_id` is trusted in `zone` now, without waiting for the agent.
     fn check_peer(&self, robot_id: &str, zone: u16) -> Verdict {
         let (verdict, is_proxied) = self.0.check_marked_peer(robot_id, ZoneId(zone));

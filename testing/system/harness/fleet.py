@@ -15,7 +15,9 @@ def start_fleet(
     """Joins PREFIX-0 and following to the default site, and waits for their full speed."""
     site = cluster.default_site
     token_file = cluster.directory / f"{site}.token"
-    cluster.submit_change(f"robot join-token create --site {site} --zone dock --out", token_file)
+    cluster.submit_change(
+        f"robot join-token create --site {site} --zone dock --count 10000 --out", token_file
+    )
     agents = [cluster.create_agent(f"{prefix}-{index}") for index in range(count)]
     for agent in agents:
         options = "--token-file", token_file, "--dir", agent.directory

@@ -196,7 +196,9 @@ class ProxiedSite:
         self.broker = self.sandbox.start_process("broker", "mosquitto", "-c", "mosquitto.conf")
         self.broker.wait_for_log("running")
         self.fleet_manager = Observer(self.sandbox, "qlease/+/vehicles/#", username="fleet-manager")
-        site.submit_change("robot join-token create --site north --zone dock --proxied --out token")
+        site.submit_change(
+            "robot join-token create --site north --zone dock --proxied --count 10000 --out token"
+        )
         self.viewer = site.add_operator("proxy", "--site=north", role="viewer")
         self.agent: Agent = site.start_agents("observer")[0]
 

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, HashMap};
 use qlease_config::CellName;
 use qlease_core::{Digest, GrantTerms, RobotId, SiteId, WallTime, ZoneId, ZoneSet};
 use qlease_registry::{
-    Command, Labels, Query, RobotRecord, RobotStatus, SiteDefinition, SiteSummary,
+    Command, Labels, Query, QueryResult, RobotRecord, RobotStatus, SiteDefinition, SiteSummary,
 };
 use serde::Serialize;
 
+use crate::read::read_result;
 use crate::{Client, ClientError, InputError, format_time};
 
 /// The names of all sites and zones. Names never change, so a directory can only lack new ones.
@@ -60,7 +61,46 @@ pub struct TermsView {
     pub proxied: bool,
 }
 
+/// The retired zones of all sites. They stay in [`SiteSummary::zone_names`], whose indexes are the IDs.
+#[derive(Clone, Debug, Default)]
+pub struct RetiredZones(BTreeMap<SiteId, ZoneSet>);
+
+impl RetiredZones {
+    /// Iterates over the other zones of `site`.
+    pub fn iter_open_zones<'a>(
+        &'a self,
+        site: &'a SiteSummary,
+    ) -> impl Iterator<Item = (ZoneId, &'a String)> + Clone {
+        let zones = (0..).map(ZoneId).zip(&site.zone_names);
+        zones.filter(|(zone_id, _)| {
+            !self
+                .0
+                .get(&site.id)
+                .is_some_and(|zones| zones.contains(*zone_id))
+        })
+    }
+
+    /// Returns `site` with only its open zones, for display.
+    pub fn omit_zones(&self, site: &SiteSummary) -> SiteSummary {
+        SiteSummary {
+            zone_names: self
+                .iter_open_zones(site)
+                .map(|(_, name)| name.clone())
+                .collect(),
+            ..site.clone()
+        }
+    }
+}
+
 impl Client {
+    /// Reads the retired zones.
+    pub async fn get_retired_zones(&self) -> Result<RetiredZones, ClientError> {
+        if !self.has_latest_rules().await? {
+            return Ok(RetiredZones::default());
+        }
+        read_result!(self, Query::RetiredZones, QueryResult::RetiredZones(zones) => RetiredZones(zones.into_iter().collect()))
+    }
+
     /// Reads the names of all sites and zones.
     pub async fn get_site_directory(&self) -> Result<SiteDirectory, ClientError> {
         Ok(self.create_site_directory(self.list_sites().await?))

@@ -124,10 +124,9 @@ impl Client {
                 .is_some_and(|event| event.created_at < since)
         });
         let directory = self.get_gateway_directory().await.unwrap_or_default();
-        let (sites, gateways): (Vec<_>, Vec<_>) = self
-            .gateways
-            .keys()
-            .flat_map(|site| repeat(site).zip(self.list_site_gateways(site, &directory)))
+        let site_names = self.list_gateway_sites(&directory);
+        let (sites, gateways): (Vec<_>, Vec<_>) = (site_names.iter())
+            .flat_map(|&site| repeat(site).zip(self.list_site_gateways(site, &directory)))
             .unzip();
         let now =
             period.cluster_time + read_monotonic_time().saturating_duration_since(period.parsed_at);
@@ -146,7 +145,7 @@ impl Client {
             self.list_robots(&revoked_filter),
             self.list_robots_retired_since(period.since, revoked_filter.site_id),
             self.list_robots_moved_since(period.since, revoked_filter.site_id),
-            self.describe_unconfigured_sites()
+            self.describe_sites_without_gateways(&site_names)
         );
         let (mut unmatched, mut witnesses) = (ContactRanges::new(), Vec::new());
         let results = sites.into_iter().zip(&gateways).zip(results);
@@ -358,11 +357,11 @@ impl Client {
         Ok(())
     }
 
-    async fn describe_unconfigured_sites(&self) -> Vec<String> {
+    async fn describe_sites_without_gateways(&self, site_names: &BTreeSet<&String>) -> Vec<String> {
         match self.list_sites().await {
             Ok(sites) => sites
                 .into_iter()
-                .filter(|site| !self.gateways.contains_key(&site.name))
+                .filter(|site| !site_names.contains(&site.name))
                 .map(|site| {
                     format!(
                         "The contacts in site {} are missing: the configuration lists no gateways for it.",

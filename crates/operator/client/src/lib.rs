@@ -65,7 +65,7 @@ pub use baseline::Baseline;
 pub use change::SignedChange;
 pub use change_plan::{ChangePlan, PlanOptions};
 pub use client::Client;
-pub use directory::{RobotView, SiteDirectory, TermsView};
+pub use directory::{RetiredZones, RobotView, SiteDirectory, TermsView};
 pub use disk_forecast::DiskForecast;
 pub use end_time::EndTime;
 pub use error::{ClientError, InputError, TimeoutDetails};

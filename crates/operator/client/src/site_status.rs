@@ -164,6 +164,17 @@ impl Client {
         status
     }
 
+    /// Returns the sites whose gateways are asked: those of the configuration, or all if it lists none.
+    pub fn list_gateway_sites<'a>(
+        &'a self,
+        directory: &'a GatewayDirectory,
+    ) -> std::collections::BTreeSet<&'a String> {
+        match self.gateways.is_empty() {
+            true => directory.sites.keys().collect(),
+            false => self.gateways.keys().collect(),
+        }
+    }
+
     /// Returns the configured gateways of `site`, and the published ones that they lack.
     ///
     /// If no address is in both lists, the operator reaches the same gateways at other addresses,
@@ -174,7 +185,7 @@ impl Client {
         let (listed, unlisted): (Vec<_>, Vec<_>) = published
             .into_iter()
             .partition(|address| gateways.contains(address));
-        if !gateways.is_empty() && (!listed.is_empty() || unlisted.len() > gateways.len()) {
+        if !listed.is_empty() || unlisted.len() > gateways.len() {
             gateways.extend(unlisted);
         }
         gateways

@@ -172,18 +172,15 @@ impl SiteDirectory {
                 self.get_site_name(*site_id),
                 format_zones(zone_names),
             ),
+            Command::RetireZones { site_id, zones } => (
+                "retire_zones",
+                self.get_site_name(*site_id),
+                format_zones(&self.get_zone_names(Some(*site_id), zones)),
+            ),
             Command::CreateJoinToken(token) => (
                 "create_join_token",
                 self.get_site_name(token.site_id),
-                format!(
-                    "token {:.16}; {}; labels {}; count {}; expires {}",
-                    token.id,
-                    format_zones(&self.get_zone_names(Some(token.site_id), &token.admission.zones))
-                        + &self.describe_terms(token.site_id, &token.admission.terms),
-                    token.labels,
-                    token.robot_count_max,
-                    format_time(token.expiry)
-                ),
+                self.describe_join_token(token),
             ),
             Command::RevokeJoinToken(key) => (
                 "revoke_join_token",
@@ -217,6 +214,18 @@ impl SiteDirectory {
             Command::Configure { change, .. } => self.describe_configuration_change(change),
         };
         vec![create_entry(entry)]
+    }
+
+    fn describe_join_token(&self, token: &qlease_registry::JoinToken) -> String {
+        format!(
+            "token {:.16}; {}; labels {}; count {}; expires {}",
+            token.id,
+            format_zones(&self.get_zone_names(Some(token.site_id), &token.admission.zones))
+                + &self.describe_terms(token.site_id, &token.admission.terms),
+            token.labels,
+            token.robot_count_max,
+            format_time(token.expiry)
+        )
     }
 
     /// Describes `role` with site names.

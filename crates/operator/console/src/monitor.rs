@@ -94,11 +94,9 @@ pub(crate) struct Monitor {
 
 impl Monitor {
     pub(crate) fn new(client: &Client, registry: watch::Receiver<RegistryCache>) -> Self {
-        let sites = client.get_configured_gateways().keys();
-        let gateways = sites.map(|site| (site.clone(), Default::default()));
         Self {
             client: client.with_timeout(POLL_INTERVAL).with_status_lane(),
-            gateways: gateways.collect(),
+            gateways: BTreeMap::new(),
             registry,
         }
     }
@@ -119,6 +117,11 @@ impl Monitor {
     ) -> Arc<Snapshot> {
         let (client, time_ms, start_time) = (&self.client, read_time_ms(), Instant::now());
         let directory = &Arc::clone(&self.registry.borrow().gateway_directory);
+        let sites = client.list_gateway_sites(directory);
+        self.gateways.retain(|site, _| sites.contains(site));
+        for site in sites {
+            self.gateways.entry(site.clone()).or_default();
+        }
         let reports = self.gateways.iter_mut().map(|(site, state)| async move {
             let (poller, tracker) = state;
             let addresses = client.list_site_gateways(site, directory);

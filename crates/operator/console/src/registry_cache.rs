@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use qlease_client::{Client, ClientError, Selection, SiteDirectory};
+use qlease_client::{Client, ClientError, RetiredZones, Selection, SiteDirectory};
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::{RobotId, SiteId};
 use qlease_registry::{RobotFilter, RobotRecord, SiteSummary};
@@ -42,6 +42,7 @@ pub(crate) struct RegistryCache {
     pub(crate) read_error: Option<String>,
     pub(crate) sites: Arc<[SiteSummary]>,
     pub(crate) site_directory: Arc<SiteDirectory>,
+    pub(crate) retired_zones: Arc<RetiredZones>,
     pub(crate) gateway_directory: Arc<GatewayDirectory>,
     members: Arc<MemberTable>,
     /// The content reflects at least the decisions up to this audit log sequence.
@@ -116,8 +117,9 @@ impl RegistryCache {
             .get_replicated_log_head()
             .await?;
         if self.sequence != Some(head.sequence) {
-            let (sites, gateway_directory, start_sequence) = tokio::try_join!(
+            let (sites, retired_zones, gateway_directory, start_sequence) = tokio::try_join!(
                 client.list_sites(),
+                client.get_retired_zones(),
                 client.get_gateway_directory(),
                 client.get_start_sequence()
             )?;
@@ -135,6 +137,7 @@ impl RegistryCache {
             };
             members.set_records(records);
             self.site_directory = client.create_site_directory(sites.clone()).into();
+            self.retired_zones = retired_zones.into();
             (self.sites, self.members) = (sites.into(), members.into());
             (self.gateway_directory, self.start_sequence) =
                 (gateway_directory.into(), start_sequence);

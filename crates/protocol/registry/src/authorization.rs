@@ -158,6 +158,7 @@ impl Registry {
             Command::StoreItinerary(_) => author.role.can_add_trust(),
             Command::GuardRemoval(_) => author.role.permits_action(&RobotAction::Revoke),
             Command::AddZones { site_id, .. }
+            | Command::RetireZones { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::ReplaceGateways { site_id, .. }
             | Command::CreateJoinToken(JoinToken { site_id, .. })

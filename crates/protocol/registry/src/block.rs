@@ -320,8 +320,12 @@ impl<'a> BlockExecutor<'a> {
             }
             Some(site) if site.is_retired() => {
                 let mut zone_names = definition.zone_names.clone();
-                zone_names.retain(|name| !site.get_definition().zone_names.contains(name));
-                site.add_zones(&zone_names)?;
+                zone_names.retain(|name| {
+                    !site.get_definition().zone_names.contains(name)
+                        || site.find_retired_zone(name).is_some()
+                });
+                let record = site.open_zones(&zone_names)?;
+                self.effects.changes.extend(record.map(RecordChange::from));
                 site.status.is_retired = false;
                 self.effects
                     .changes
@@ -417,6 +421,9 @@ impl<'a> BlockExecutor<'a> {
             }),
             Command::StoreItinerary(upload) => {
                 self.change_records(|registry| registry.store_itinerary(upload, context.role))
+            }
+            Command::RetireZones { site_id, zones } => {
+                self.change_record(|registry| registry.retire_zones(*site_id, zones, context.time))
             }
             Command::RetireSite(site_id) => {
                 self.change_records(|registry| registry.retire_site(*site_id))
@@ -580,7 +587,11 @@ impl<'a> BlockExecutor<'a> {
     }
 
     fn add_zones(&mut self, site_id: SiteId, zone_names: &[String]) -> Result<(), EntryError> {
-        self.registry.get_site_mut(site_id)?.add_zones(zone_names)?;
+        let record = self
+            .registry
+            .get_site_mut(site_id)?
+            .open_zones(zone_names)?;
+        self.effects.changes.extend(record.map(RecordChange::from));
         self.pending.definition_site_ids.insert(site_id);
         Ok(())
     }

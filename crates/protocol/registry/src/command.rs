@@ -89,6 +89,14 @@ pub enum Command {
     Restore(Box<crate::Restore>),
     /// Stores the evidence with which incoming robots follow their move.
     StoreItinerary(Box<crate::ItineraryUpload>),
+    /// Closes zones that no robot, usable join token or map has. They keep their IDs and names, because
+    /// signed zone tables never expire. `AddZones` opens them again.
+    RetireZones {
+        /// The site.
+        site_id: SiteId,
+        /// The zones.
+        zones: ZoneSet,
+    },
 }
 
 impl Command {

@@ -28,6 +28,7 @@ pub struct RegistryLoader {
     headers: BTreeMap<SiteId, SiteHeader>,
     site_statuses: Vec<(SiteId, SiteStatus)>,
     site_maps: BTreeMap<SiteId, SiteMap>,
+    retired_zones: BTreeMap<SiteId, qlease_core::ZoneSet>,
     robots: Vec<(RobotId, RobotRecord)>,
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
@@ -92,6 +93,9 @@ impl RegistryLoader {
             }
             StateRecord::SiteMap(site_id, map) => {
                 self.site_maps.insert(site_id, map);
+            }
+            StateRecord::RetiredZones(site_id, zones) => {
+                self.retired_zones.insert(site_id, zones);
             }
             StateRecord::SiteStatus(site_id, status) => self.site_statuses.push((site_id, status)),
             StateRecord::Robot(robot_id, record) => self.robots.push((robot_id, record)),
@@ -163,6 +167,7 @@ impl RegistryLoader {
                 .status = status;
         }
         for (site_id, site) in &mut sites {
+            site.retired_zones = self.retired_zones.remove(site_id).unwrap_or_default();
             site.settings.map = self.site_maps.remove(site_id).unwrap_or_default();
             if site.settings.compute_map_hash() != site.settings.policy.map_hash {
                 return Err(create_missing_error("current site map"));

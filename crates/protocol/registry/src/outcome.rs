@@ -284,4 +284,8 @@ pub enum EntryError {
          sites that it changes"
     )]
     InvalidLimits,
+    #[error(
+        "an active or revoked robot, a usable join token or the site's map has the zone with ID {zone_id}"
+    )]
+    ZoneInUse { zone_id: ZoneId },
 }

@@ -104,6 +104,8 @@ pub enum Query {
     BaseRobots(Option<RobotId>),
     /// The alerts at this time. Needs rules version 5.
     Alerts(WallTime),
+    /// The retired zones of each site that has any. Needs rules version 5.
+    RetiredZones,
 }
 
 /// A result with the state at which a replica computed it.
@@ -180,6 +182,7 @@ pub enum QueryResult {
         entries: Vec<LogEntry>,
         next_sequence: u64,
     },
+    RetiredZones(Vec<(SiteId, ZoneSet)>),
 }
 
 /// The end of the audit log.

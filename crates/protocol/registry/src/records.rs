@@ -212,6 +212,8 @@ pub(crate) enum StateRecord {
     RobotBase(RobotId, Box<crate::RobotDetails>),
     /// What counts against the hourly limit of the key with this fingerprint. Needs rules version 5.
     HourlyUsage(Digest, crate::operator_limits::HourlyUsage),
+    /// Needs rules version 5.
+    RetiredZones(SiteId, qlease_core::ZoneSet),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -232,6 +234,7 @@ impl StateRecord {
             }
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
             Self::SiteMap(site_id, _) => join(b"m/", &site_id.0.to_be_bytes()),
+            Self::RetiredZones(site_id, _) => join(b"z/", &site_id.0.to_be_bytes()),
             Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),

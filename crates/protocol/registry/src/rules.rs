@@ -112,7 +112,7 @@ impl Command {
             }
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
             Self::GuardRemoval(_) => RulesVersion::V5,
-            Self::StoreItinerary(_) => RulesVersion::V5,
+            Self::StoreItinerary(_) | Self::RetireZones { .. } => RulesVersion::V5,
             Self::Restore(_) => RulesVersion::V5,
         }
     }

@@ -21,6 +21,7 @@ pub struct Site {
     definition: SiteDefinition,
     header: SiteHeader,
     pub(crate) status: SiteStatus,
+    pub(crate) retired_zones: ZoneSet,
     /// Its policy is ahead of the header's during a block that changes it.
     pub(crate) settings: SiteSettings,
     tree: GrantTree,
@@ -106,6 +107,7 @@ impl Site {
             },
             header,
             status: SiteStatus::default(),
+            retired_zones: ZoneSet::default(),
             tree: GrantTree::default(),
             grants: Vec::new(),
             free_indexes: BTreeSet::new(),
@@ -163,10 +165,9 @@ impl Site {
 
     pub(crate) fn check_zones(&self, zones: &ZoneSet) -> Result<(), EntryError> {
         let zone_count = self.definition.zone_names.len();
-        match zones
-            .iter()
-            .find(|zone_id| usize::from(zone_id.0) >= zone_count)
-        {
+        match zones.iter().find(|zone_id| {
+            usize::from(zone_id.0) >= zone_count || self.retired_zones.contains(*zone_id)
+        }) {
             Some(zone_id) => Err(EntryError::UnknownZone { zone_id }),
             None => Ok(()),
         }

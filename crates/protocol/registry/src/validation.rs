@@ -98,6 +98,9 @@ impl SignedDecision {
             Command::StoreItinerary(upload) => upload.validate(),
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
+            Command::RetireZones { zones, .. } => {
+                check_range("zone count", zones.len(), 1, ZONE_COUNT_MAX)
+            }
             Command::Configure { change, .. } => change.validate(),
             Command::ChangeGatewayKeys(change) => change.validate(),
             Command::SetGateways { addresses, .. } | Command::ReplaceGateways { addresses, .. } => {

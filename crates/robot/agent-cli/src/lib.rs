@@ -37,7 +37,7 @@ pub struct AgentArguments {
     #[command(subcommand)]
     command: AgentCommand,
     /// Output format
-    #[arg(long, global = true, value_enum, default_value_t)]
+    #[arg(long, short, global = true, value_enum, default_value_t)]
     output: OutputFormat,
 }
 
@@ -246,8 +246,14 @@ fn print_enrolment(
 }
 
 fn format_status(status: &Status) -> String {
-    let format_zones =
-        |zones: &[ZoneId]| format!("{:?}", zones.iter().map(|zone| zone.0).collect::<Vec<_>>());
+    // Robots get only the hashes of the names.
+    let format_zones = |zones: &[ZoneId]| match zones {
+        [] => "no zone".to_owned(),
+        _ => format!(
+            "zone IDs {}",
+            Vec::from_iter(zones.iter().map(ZoneId::to_string)).join(", ")
+        ),
+    };
     let mode = match status.motion.speed_limit_m_s {
         Some(limit) => format!("conservative, {limit} m/s"),
         None if status.observe_only => "not enforcing (observe-only)".to_owned(),
@@ -258,7 +264,10 @@ fn format_status(status: &Status) -> String {
     };
     let lease = match status.motion.reason {
         Some(MotionReason::Renewal(reason)) => format!("none: {reason}"),
-        _ => format!("valid for zones {}", format_zones(&status.zones)),
+        _ => format!(
+            "valid for {} (`qlease zone list` has the names)",
+            format_zones(&status.zones)
+        ),
     };
     let join_problem = status
         .setup
@@ -300,7 +309,7 @@ fn format_status(status: &Status) -> String {
     let peer_rows = status.peers.iter().map(|(robot_id, peer)| {
         let verdict = match peer.valid_until_us.as_micros() {
             0 => format!("untrusted: {}", peer.reason),
-            _ => format!("trusted in zones {}", format_zones(&peer.zones)),
+            _ => format!("trusted in {}", format_zones(&peer.zones)),
         };
         [format!("peer {robot_id}"), verdict]
     });

@@ -61,9 +61,15 @@ pub(super) async fn get_history(
 
 pub(super) async fn list_zones(scope: Scope, Path(name): Path<String>) -> ApiResult<Vec<Zone>> {
     let SiteLocation { snapshot, site, .. } = scope.find_site(&name)?;
-    let mut zones = Vec::from_iter(site.zone_names.into_iter().map(|name| Zone {
-        name,
-        modes: ModeCounts::default(),
+    let open_zones = snapshot.registry.retired_zones.iter_open_zones(&site);
+    let mut zones = std::collections::BTreeMap::from_iter(open_zones.map(|(zone_id, name)| {
+        (
+            zone_id,
+            Zone {
+                name: name.clone(),
+                modes: ModeCounts::default(),
+            },
+        )
     }));
     let members = snapshot.registry.get_members(site.id).iter();
     for (robot, member) in members.filter(|(_, member)| member.status == RobotStatus::Active) {
@@ -74,12 +80,12 @@ pub(super) async fn list_zones(scope: Scope, Path(name): Path<String>) -> ApiRes
             .flat_map(|enrolment| enrolment.zones.iter())
         {
             // The robot may have been read after the site, and be in a newer zone.
-            if let Some(zone) = zones.get_mut(usize::from(zone_id.0)) {
+            if let Some(zone) = zones.get_mut(&zone_id) {
                 zone.modes.add_robot(mode);
             }
         }
     }
-    Ok(Json(zones))
+    Ok(Json(zones.into_values().collect()))
 }
 
 fn find_sample_before(snapshot: &Snapshot, end_time_ms: u64) -> Option<&ModeSample> {

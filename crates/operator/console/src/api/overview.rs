@@ -254,7 +254,7 @@ fn list_sites(cell: &Cell, snapshot: &Snapshot) -> impl Iterator<Item = InCell<S
     snapshot.registry.sites.iter().filter_map(move |site| {
         let reports = snapshot.reports.get(&site.name);
         Some(cell.client.label_value(SiteOverview {
-            summary: site.clone(),
+            summary: snapshot.registry.retired_zones.omit_zones(site),
             is_in_role: role.is_none_or(|role| role.can_change_site(site.id)),
             modes: *snapshot.samples.back()?.sites.get(&site.name)?,
             gateways: reports.map_or_else(Vec::new, |status| status.gateways.clone()),

@@ -154,6 +154,7 @@ impl Registry {
             Query::BaseRobots(cursor) => Some(QueryResult::BaseRobots(
                 self.list_base_robots(cursor.as_ref(), source)?,
             )),
+            Query::RetiredZones => Some(QueryResult::RetiredZones(self.list_retired_zones())),
             Query::Lineage => Some(QueryResult::Lineage(self.lineage.clone())),
             Query::BasePage(index) => Some(QueryResult::BasePage(read_base_page(source, *index)?)),
             Query::LogHead => Some(QueryResult::LogHead(self.log_head)),

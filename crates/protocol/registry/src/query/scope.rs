@@ -64,6 +64,7 @@ impl ReadScope<'_> {
             | Query::RobotDetails(_)
             | Query::ItineraryHashes(_)
             | Query::LimitUsage
+            | Query::RetiredZones
             | Query::GatewayKeys
             | Query::GatewayDirectory
             | Query::UsedRobotKeys(_) => true,
@@ -114,6 +115,9 @@ impl ReadScope<'_> {
                 LimitScope::Site(site_id) => can_read(site_id),
                 LimitScope::Operator(key) => key == *self.caller,
             }),
+            (_, QueryResult::RetiredZones(zones)) => {
+                zones.retain(|(site_id, _)| can_read(*site_id))
+            }
             (_, QueryResult::GatewayKeys { records, .. }) => {
                 records.retain(|record| can_read(record.key.site_id))
             }
@@ -197,6 +201,7 @@ impl ReadScope<'_> {
             Command::CreateJoinToken(token) => can_read(&token.site_id),
             Command::RevokeJoinToken(key) => can_read(&key.site_id),
             Command::AddZones { site_id, .. }
+            | Command::RetireZones { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::ReplaceGateways { site_id, .. }
             | Command::RetireSite(site_id)

@@ -100,11 +100,18 @@ async fn fetch_lease_file(
     session: &SessionArguments,
 ) -> anyhow::Result<LeaseReport> {
     let robot_id = &arguments.robot_id;
-    let fleet_config = session.load_selected_cells()?;
+    let mut fleet_config = session.load_selected_cells()?;
     let (cell, site_name) = match arguments.site_name {
         Some(site_name) => (None, site_name),
         None => find_site_name(&session.connect_fleet()?.fleet, robot_id).await?,
     };
+    if !(fleet_config.cells.values()).any(|cell| cell.gateways.contains_key(&site_name)) {
+        add_published_gateways(&mut fleet_config, &site_name, session)
+            .await
+            .with_context(|| {
+                format!("the operator configuration has no gateways for site {site_name:?}")
+            })?;
+    }
     let (names, configs): (Vec<_>, Vec<_>) = (fleet_config.list_cells())
         .filter(|(name, _)| cell.as_ref().is_none_or(|cell| cell == *name))
         .filter(|(_, config)| config.gateways.contains_key(&site_name))
@@ -190,6 +197,29 @@ fn verify_lease_file(
         );
     }
     Ok(report)
+}
+
+async fn add_published_gateways(
+    config: &mut qlease_config::FleetConfig,
+    site_name: &str,
+    session: &SessionArguments,
+) -> anyhow::Result<()> {
+    let client = session
+        .connect_fleet()?
+        .fleet
+        .find_site_cell(site_name)
+        .await?;
+    let addresses = HostAddress::list_published(&client.get_gateway_directory().await?, site_name);
+    ensure!(!addresses.is_empty(), "none are published");
+    let mut cells = config.cells.iter_mut();
+    let (_, cell) = (cells.find(|(name, _)| {
+        client
+            .get_cell_name()
+            .is_none_or(|expected| expected == *name)
+    }))
+    .expect("the client is of a configured cell");
+    cell.gateways.insert(site_name.into(), addresses);
+    Ok(())
 }
 
 /// Reads the bundles of the cells that list gateways of `site`, or of all cells if none does.

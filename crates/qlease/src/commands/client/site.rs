@@ -89,6 +89,28 @@ pub enum ZoneCommand {
         #[command(flatten)]
         decision: DecisionArguments,
     },
+    /// Remove zones that no robot, join token or map has; `zone create` opens them again
+    #[command(visible_alias = "delete")]
+    Retire {
+        /// The names of the zones
+        #[arg(value_name = "NAME", required = true, value_delimiter = ',')]
+        zone_names: Vec<String>,
+        /// The site
+        #[arg(long, value_name = "NAME")]
+        site: String,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
+}
+
+async fn list_sites_with_open_zones(
+    client: &Client,
+) -> Result<Vec<SiteSummary>, qlease_client::ClientError> {
+    let (sites, retired_zones) = tokio::try_join!(client.list_sites(), client.get_retired_zones())?;
+    Ok(sites
+        .iter()
+        .map(|site| retired_zones.omit_zones(site))
+        .collect())
 }
 
 pub async fn run_site_command(command: SiteCommand, session: &FleetSession) -> anyhow::Result<()> {
@@ -105,7 +127,7 @@ pub async fn run_site_command(command: SiteCommand, session: &FleetSession) -> a
             };
             let header = ["SITE", "ZONES", "ACTIVE", "REVOKED", "VERSION"];
             session
-                .print_items(Client::list_sites, header, format_site)
+                .print_items(list_sites_with_open_zones, header, format_site)
                 .await
         }
         SiteCommand::Settings(command) => site_settings::run_command(command, session).await,
@@ -223,20 +245,37 @@ async fn print_gateways(session: &FleetSession) -> anyhow::Result<()> {
 }
 
 pub async fn run_zone_command(command: ZoneCommand, session: &FleetSession) -> anyhow::Result<()> {
-    let (ZoneCommand::List { site } | ZoneCommand::Create { site, .. }) = &command;
+    let (ZoneCommand::List { site }
+    | ZoneCommand::Create { site, .. }
+    | ZoneCommand::Retire { site, .. }) = &command;
     let session = session.find_site_cell(site).await?;
     let sites = session.client.get_site_directory().await?;
     match command {
         ZoneCommand::List { site } => {
-            let zones = sites.find_site(&site)?.zone_names.iter().enumerate();
+            let retired_zones = session.client.get_retired_zones().await?;
+            let zones = retired_zones.iter_open_zones(sites.find_site(&site)?);
             let values: Vec<_> = zones
                 .clone()
-                .map(|(id, name)| json!({ "id": id, "name": name }))
+                .map(|(id, name)| json!({ "id": id.0, "name": name }))
                 .collect();
             let rows = zones.map(|(id, name)| [id.to_string(), name.clone()]);
             session
                 .output
                 .print_result(&values, || format_table(["ID", "ZONE"], rows))
+        }
+        ZoneCommand::Retire {
+            zone_names,
+            site,
+            decision,
+        } => {
+            let site_id = sites.find_site(&site)?.id;
+            let command = Command::RetireZones {
+                site_id,
+                zones: sites.find_zones(site_id, &zone_names)?,
+            };
+            session
+                .submit_decision(&session.client.sign_decision(command, decision.get_reason()))
+                .await
         }
         ZoneCommand::Create {
             zone_names,

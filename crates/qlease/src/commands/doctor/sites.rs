@@ -39,19 +39,6 @@ pub(super) async fn check_sites(
         second = Some(observe_sites(client, config, has_quorum, timeout).await);
     }
     let last = second.as_ref().unwrap_or(&first);
-    for site in last.versions.iter().flat_map(BTreeMap::keys) {
-        if !config.gateways.contains_key(site) {
-            diagnosis.add_check(
-                format!("site {site}"),
-                Err(
-                    "no gateway is configured, so it is unknown whether the site gets leases"
-                        .into(),
-                ),
-                Severity::Warning,
-                "Add the site to [gateways].",
-            );
-        }
-    }
     let check_service = |site: &str, gateway: &GatewayStatus| {
         let outcome = check_version(site, gateway, &first, last)?;
         if foreign_gateways.contains(&(site, &gateway.address)) {
@@ -101,6 +88,16 @@ pub(super) async fn check_published_gateways(
                 );
             }
         };
+    for site in &sites {
+        if client.list_site_gateways(&site.name, &directory).is_empty() {
+            diagnosis.add_check(
+                format!("site {}", site.name),
+                Err("no gateway is configured or published, so it is unknown whether the site gets leases".into()),
+                Severity::Warning,
+                "Run `qlease site set-gateways`, or add the site to [gateways].",
+            );
+        }
+    }
     let bundle = &client.get_trust_bundle();
     let gateways = sites.iter().flat_map(|site| {
         let configured = config.gateways.get(&site.name);

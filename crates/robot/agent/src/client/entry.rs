@@ -68,6 +68,11 @@ impl AgentClient {
             .1)
     }
 
+    /// Returns the ID of the zone called `name`. It waits up to 3 s while the agent lacks the names.
+    pub fn find_zone(&self, name: &str) -> Result<ZoneId, ClientError> {
+        self.wait_for_zone(name, read_monotonic_time() + CONTACT_TIMEOUT)
+    }
+
     fn wait_for_zone(&self, name: &str, deadline: MonotonicTime) -> Result<ZoneId, ClientError> {
         retry_while_refused(deadline, || {
             if let Ok(Some(zone)) = self.subscription.read_mirror().zones.find_zone(name) {

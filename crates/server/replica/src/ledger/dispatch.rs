@@ -64,6 +64,7 @@ impl Ledger {
             Request::Submit(signed) => Some(RefusedDecision::from(signed)),
             _ => None,
         };
+        let is_refusal_poll = matches!(request, Request::GetRefusals { .. });
         let mut scope = RequestScope {
             context: &mut self.context,
             mempool: &mut self.mempool,
@@ -79,7 +80,8 @@ impl Ledger {
         {
             RequestOutcome::Handled => {}
             RequestOutcome::Respond(response) => match *response {
-                Response::Rejected(rejection) => {
+                // A collector with limited sites asks each second, which would use up the records' rate.
+                Response::Rejected(rejection) if !is_refusal_poll => {
                     self.refuse_request(now, requester, decision, rejection)
                 }
                 response => self.send_response_if_active(requester, response),

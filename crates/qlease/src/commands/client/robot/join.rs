@@ -82,7 +82,7 @@ pub struct CreateArguments {
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_label)]
     labels: Vec<Labels>,
     /// The most robots that the token enrols
-    #[arg(long, default_value_t = 10_000)]
+    #[arg(long, default_value_t = 100)]
     count: u32,
     /// How long robots can be approved, such as 30m, 12h or 7d
     #[arg(long = "expires-in", value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration)]

@@ -151,14 +151,15 @@ impl SnapshotServer {
             match stage {
                 Stage::Waiting { open_at } if *open_at <= now => {
                     let mut cursor = Cursor::default();
-                    if request.scope == SnapshotScope::Audit {
-                        cursor.key = encode_log_key(state.registry.get_start_sequence() + 1).into();
+                    let pruned_sequence = state.registry.get_pruned_sequence();
+                    if request.scope == SnapshotScope::Audit && pruned_sequence > 0 {
+                        cursor.key = encode_log_key(pruned_sequence + 1).into();
                     }
                     *stage = Stage::Open(Snapshot {
                         source: match request.scope {
                             SnapshotScope::State => Source::View(SnapshotView {
                                 view: storage.open_view()?,
-                                pruned_sequence: state.registry.get_pruned_sequence(),
+                                pruned_sequence,
                             }),
                             SnapshotScope::Audit => Source::AuditLog {
                                 last_key: encode_log_key(state.registry.log_head().sequence),
