@@ -12,10 +12,11 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (7)
+## Partly fixed (8)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
+- [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)

@@ -7,4 +7,4 @@
 - **Cause:** Any valid ID with a digit was blocked. A resend plans again from the signed IDs, without the text whose checks needed a quorum.
 - **Fix:** A word that contains an active robot's ID is named and not blocked. A column that no quorum has checked blocks nothing, and a resend
   blocks no word without a digit beside robots. All three exit with 3.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs` and `testing/system/test_id_lists.py`.
+- **Test:** `crates/operator/client/tests/client/id_lists` and `testing/system/test_id_lists.py`.

@@ -11,4 +11,4 @@
   `read_list` finds no ID above the heading, and takes the annotated row for a heading.
 - **Fix:** With a quorum, a word is not prose if it is enrolled in lower case, in upper case or capitalized.
 - **Cost:** A word of a note that is also a robot's ID counts as that ID in those spellings too.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`.

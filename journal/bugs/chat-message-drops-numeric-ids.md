@@ -8,5 +8,5 @@
   selects nothing, and every row is reported with its IDs as suggestions. The checks of
   [ditto-marks-drop-rows](ditto-marks-drop-rows.md) would name the IDs even without this.
 - **Cost:** The operator deletes the greeting, or accepts the suggestions in the console.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`;
-  `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`;
+  `crates/operator/client/tests/client/id_lists`.

@@ -12,5 +12,5 @@
   read as text.
 - **Cost:** A plan looks up every distinct word of pasted text, not only the IDs: about twice as many lookups for an export.
   The API's operation has the new field `ignored_ids`.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`; the property test with 1,500 generated texts in
-  `crates/operator/client/tests/client/id_lists.rs`; `web-tests/paste.test.js` for the console.
+- **Test:** `crates/operator/client/tests/client/id_lists`; the property test with 1,500 generated texts in
+  `crates/operator/client/tests/client/id_lists`; `web-tests/paste.test.js` for the console.

@@ -18,4 +18,4 @@
   action on a robot. The other fields of a JSON object are a title. Short and joined rows are searched for robots in any letter case.
   Without a quorum, the same checks run on the state of three replicas. With fewer, a row with a name or label is ambiguous. Only a robot
   named like list syntax, such as `-`, is then still dropped, and the command exits with 5.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs` and `testing/system/test_id_lists.py`.
+- **Test:** `crates/operator/client/tests/client/id_lists` and `testing/system/test_id_lists.py`.

@@ -7,5 +7,5 @@
   `revoked_by`.
 - **Fix:** Deserialization rejects each of them when empty, as the command line does. The console's pages omit them.
 - **Cost:** An API client that sends empty conditions gets status 422 until it omits them.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`;
-  `crates/operator/client/tests/client/id_lists.rs`; `web-tests/paste.test.js`.
+- **Test:** `crates/operator/client/tests/client/id_lists`;
+  `crates/operator/client/tests/client/id_lists`; `web-tests/paste.test.js`.

@@ -8,4 +8,4 @@
 - **Cause:** `is_retired_key_row` needs a `key_hash`. Without it, the row `,,retired` counts as a note that may exclude any robot.
 - **Fix:** A row whose only content is that status names no robot, and is ignored too.
 - **Cost:** None.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`.

@@ -9,5 +9,5 @@
   name is reported, as are the IDs in the other columns of its table.
 - **Cost:** A table whose ID column has an undocumented name, such as `Vehicle`, gives exit code 3. Its first column is still
   revoked.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`;
-  `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`;
+  `crates/operator/client/tests/client/id_lists`.

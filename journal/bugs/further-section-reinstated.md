@@ -10,5 +10,5 @@
   heading even with a number. A single unknown word is not, because it may be a mistyped ID, which must not hold back a
   revocation.
 - **Cost:** Such a list changes nothing until its prose is deleted or made a comment.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`;
-  `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`;
+  `crates/operator/client/tests/client/id_lists`.

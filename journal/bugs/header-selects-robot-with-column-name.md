@@ -7,4 +7,4 @@
 - **Fix:** Column names of an inventory do not count as IDs in a row that has another such name that is not enrolled. The header is reported,
   like any guessed one. A row with another ID, a row of only enrolled words, and a row with no equally wide row below it are still lists.
 - **Cost:** None in speed or format. Nothing changes for a fleet in which no ID is a column name.
-- **Test:** `a_header_without_an_id_column_selects_no_robot_with_a_column_name` in `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `a_header_without_an_id_column_selects_no_robot_with_a_column_name` in `crates/operator/client/tests/client/id_lists`.

@@ -9,4 +9,4 @@
   more than 256 columns is reported and selects nothing.
 - **Cost:** Nothing measurable: valid labels have at most 256 bytes.
 - **Test:** `oversized_labels_and_tables_are_rejected_before_they_are_scanned` in
-  `crates/operator/client/tests/client/id_lists.rs`.
+  `crates/operator/client/tests/client/id_lists`.

@@ -11,4 +11,4 @@
   delimiter after the line break failed: a stray quotation mark in the first column swallows its own row's ID.
 - **Cost:** such a note that mentions a robot still gives exit code 3.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no line break).
-- **Script:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Script:** `crates/operator/client/tests/client/id_lists`.

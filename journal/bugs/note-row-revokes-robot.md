@@ -7,4 +7,4 @@
 - **Cause:** A note that was split off its row got the message for whole rows.
 - **Fix:** The reader records which IDs precede each note, and the message says that the selection includes them.
 - **Cost:** Nothing measurable: one message changed.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`; `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`; `crates/operator/client/tests/client/id_lists`.

@@ -11,4 +11,4 @@
   cell, the text is also a valid table with ditto marks, and is read as one, which errs towards revoking.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (no second line break).
-- **Script:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Script:** `crates/operator/client/tests/client/id_lists`.

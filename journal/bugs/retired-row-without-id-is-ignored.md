@@ -6,4 +6,4 @@
 - **Cause:** The fix of [edited exports](edited-export-is-refused.md) took every such row for a retired key of `robot export`.
 - **Fix:** A retired key's row must also have a valid `key_hash` and no site, as in an import.
 - **Cost:** None in speed or format.
-- **Test:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Test:** `crates/operator/client/tests/client/id_lists`.

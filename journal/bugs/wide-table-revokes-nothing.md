@@ -11,4 +11,4 @@
   time.
 - **Cost:** none.
 - **Runs:** 2 of 2 with the trigger, and 0 of 1 with `--control` (256 columns).
-- **Script:** `crates/operator/client/tests/client/id_lists.rs`.
+- **Script:** `crates/operator/client/tests/client/id_lists`.

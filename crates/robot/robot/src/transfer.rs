@@ -283,7 +283,11 @@ impl Transfer {
             Progress::CookieRejected(cookie) => {
                 channel.links[gateway].cookie = cookie;
                 source.handle_cookie_rejection(now, channel);
-                if source.not_before <= now {
+                // Without a session the gateway could serve the lease, but not the sync's proofs.
+                let has_better_gateway = matches!(self.query, Query::Lease(_))
+                    && !channel.links[gateway].session.is_confirmed()
+                    && channel.links.iter().any(|link| link.session.is_confirmed());
+                if source.not_before <= now && !has_better_gateway {
                     (self.forced_gateway, self.retry_at) = (Some(gateway), now);
                 } else {
                     self.leave_gateway(now, gateway);

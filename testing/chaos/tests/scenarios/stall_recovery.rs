@@ -1,8 +1,9 @@
-//! The gateways' push of chain values at the end of a stall.
+//! Recovery from a stall, and from other faults on a tenth of the radio.
 
 use crate::field::resize_incident;
+use crate::field_misses::assert_targets;
 use crate::field_runs::run_seeds;
-use crate::harness::Scenario;
+use crate::harness::{Report, Scenario};
 
 #[test]
 #[ignore = "takes over 10 s"]
@@ -18,20 +19,52 @@ fn dense_access_point_recovers_from_a_stall_within_200_ms() {
     }
 }
 
-#[test]
-#[ignore = "takes over 10 s"]
-fn stall_on_a_tenth_of_the_radio_causes_no_storm() {
-    for seed in 1..=3 {
+/// Runs two access points of `stall-on-a-tenth` on three seeds, with the keys in `fault` instead of its stall.
+fn run_on_a_tenth(fault: &str, decisions_per_minute: u32) -> impl Iterator<Item = Report> {
+    (1..=3).map(move |seed| {
         let overrides = format!(
             "seed = {seed}
              virtual_time = true
              sites = [{{ name = 'a', robot_count = 160, zone_count = 20 }}]
-             decisions.rate_per_minute = 0"
+             decisions.rate_per_minute = {decisions_per_minute}
+             faults = [
+               {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+               {{ at_s = 0, kind = 'limit_radio', capacity_percent = 10 }},
+               {{ at_s = 10, {fault} }},
+             ]"
         );
-        let report =
-            Scenario::read_file("radio/stall-on-a-tenth", &overrides).run_without_violation();
+        Scenario::read_file("radio/stall-on-a-tenth", &overrides).run_without_violation()
+    })
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+fn stall_on_a_tenth_of_the_radio_causes_no_storm() {
+    let stall = "kind = 'pause', replicas = [0, 1, 2, 3, 4, 5, 6], duration_s = 3";
+    for report in run_on_a_tenth(stall, 0) {
         report.assert_at_least("slowdown_count", 150.0);
         report.assert_at_most("recovery_ms", 500.0);
         report.assert_at_most("windows/burst/own_airtime_us_per_robot_s", 900.0);
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+fn gateway_that_dies_on_a_tenth_of_the_radio_causes_no_storm() {
+    for report in run_on_a_tenth("kind = 'kill', gateways = [{ index = 0 }]", 50) {
+        report.assert_at_most("limited_percent", 0.5);
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+#[should_panic(expected = "known bug fault-on-a-tenth-causes-overload")]
+fn gateway_that_restarts_on_a_tenth_of_the_radio_causes_no_storm() {
+    for report in run_on_a_tenth(
+        "kind = 'kill', gateways = [{ index = 0 }], duration_s = 1",
+        50,
+    ) {
+        let limits = [("limited_percent", 0.5)];
+        assert_targets("fault-on-a-tenth-causes-overload", &report, &limits);
     }
 }

@@ -20,6 +20,7 @@ use crate::error::{DatagramError, ObjectError};
 use crate::event::TrafficClass;
 use crate::peer::{OutboundProofs, ProofScope};
 use crate::policy::REPLY_TIMEOUT_MAX;
+use crate::traffic::GatewayIndexes;
 
 /// Covers the rounding of timestamps.
 const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
@@ -30,6 +31,8 @@ pub(super) struct SyncState {
     /// The time of the latest scheduled sync that has been sent.
     sent_sync_at: Option<MonotonicTime>,
     first_retry_at: Option<MonotonicTime>,
+    /// The gateways to which that sync has been sent.
+    asked_gateways: GatewayIndexes,
     /// The gateway that the robot last asked for its inbox, and its primary at that time.
     inbox_gateways: Option<[usize; 2]>,
     /// The earliest time at which another change of the primary causes a sync.
@@ -56,7 +59,7 @@ impl Robot {
             self.renewal.handle_timeout(now, &mut self.outbox);
         }
         for (gateway, request) in core::mem::take(&mut self.renewal.lease_requests) {
-            let kind = self.select_kind(now);
+            let kind = self.select_kind(now, gateway);
             let lease = self.convert_request(request);
             self.send_sync(now, gateway, kind, lease);
         }
@@ -301,18 +304,25 @@ impl Robot {
     }
 
     /// Selects the kind of the sync for a lease request.
-    fn select_kind(&mut self, now: MonotonicTime) -> SyncKind {
+    fn select_kind(&mut self, now: MonotonicTime, gateway: usize) -> SyncKind {
         match self.renewal.pending_sync_at {
             None => SyncKind::Poll,
             Some(time) if self.sync.sent_sync_at.replace(time) == Some(time) => {
                 let first_retry_at = *self.sync.first_retry_at.get_or_insert(now);
-                let delay_ms = now.saturating_duration_since(first_retry_at).as_millis();
+                // The silence of other gateways is no loss on the radio.
+                let is_repeated = self.sync.asked_gateways.contains(&gateway);
+                self.sync
+                    .asked_gateways
+                    .extend((!is_repeated).then_some(gateway));
+                let delay = now.saturating_duration_since(first_retry_at) * is_repeated.into();
+                let delay_ms = delay.as_millis();
                 SyncKind::Retry {
                     delay_ms: delay_ms.try_into().unwrap_or(u16::MAX),
                 }
             }
             Some(_) => {
                 self.sync.first_retry_at = None;
+                self.sync.asked_gateways = [gateway].as_slice().into();
                 SyncKind::Scheduled
             }
         }

@@ -20,6 +20,10 @@ const ROAMING_GAPS_PER_THOUSAND: u64 = 3;
 /// Otherwise the estimate is the longest outage after this share, which a healthy radio does not reach.
 const LOSSES_PER_THOUSAND: u64 = 10;
 const IGNORED_COUNT_MIN: usize = 2;
+/// An outage that ends for a quarter of the robots within this time was the gateway's or the network's.
+/// Preparing for more of them would add load just when the site has a backlog.
+const SHARED_OUTAGE_PERIOD: Duration = Duration::from_secs(1);
+const SHARED_OUTAGE_COUNT_MIN: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct OutageEstimator {
@@ -34,6 +38,8 @@ pub(super) struct OutageEstimator {
 struct Window {
     sync_counts: VecDeque<(MonotonicTime, u64)>,
     outages_ms: VecDeque<(MonotonicTime, u16)>,
+    /// The end of the latest shared outage's backlog.
+    ignored_until: MonotonicTime,
 }
 
 impl OutageEstimator {
@@ -43,7 +49,10 @@ impl OutageEstimator {
 
     /// Records that a sync first arrived after `delay_ms`.
     pub(super) fn record_outage(&self, now: MonotonicTime, delay_ms: u16) {
-        self.window.lock().outages_ms.push_back((now, delay_ms));
+        let mut window = self.window.lock();
+        if now >= window.ignored_until {
+            window.outages_ms.push_back((now, delay_ms));
+        }
     }
 
     /// Returns the estimate, or 0 if outages are short or rare.
@@ -61,7 +70,21 @@ impl OutageEstimator {
 }
 
 impl Window {
+    fn discard_shared_outage(&mut self, now: MonotonicTime, total_sync_count: u64) {
+        let start = now - SHARED_OUTAGE_PERIOD;
+        let earlier_count = self.outages_ms.partition_point(|(time, _)| *time < start);
+        let outage_count = self.outages_ms.len() - earlier_count;
+        let mut sync_counts = self.sync_counts.iter().rev();
+        let earlier_sync_count = sync_counts.find(|(time, _)| *time <= start);
+        let sync_count = total_sync_count - earlier_sync_count.map_or(0, |(_, count)| *count);
+        if outage_count >= SHARED_OUTAGE_COUNT_MIN && 4 * outage_count as u64 >= sync_count {
+            self.outages_ms.truncate(earlier_count);
+            self.ignored_until = now + 2 * SHARED_OUTAGE_PERIOD;
+        }
+    }
+
     fn update_estimate(&mut self, now: MonotonicTime, total_sync_count: u64) -> u16 {
+        self.discard_shared_outage(now, total_sync_count);
         let start = now - WINDOW_DURATION;
         while self
             .sync_counts

@@ -319,6 +319,17 @@ fn outage_is_reported_once_three_robots_have_had_one_and_one_robot_counts_once()
 }
 
 #[test]
+fn outage_of_the_whole_site_is_not_reported() {
+    let mut fleet = ScriptedFleet::with_primary(12);
+    for robot in 0..12 {
+        fleet.send_kind(robot, SyncKind::Retry { delay_ms: 900 });
+    }
+    fleet.take_deliveries(500);
+    fleet.send_kind(0, SyncKind::Scheduled);
+    fleet.assert_deliveries(0, &["0: "]);
+}
+
+#[test]
 fn end_of_a_stall_pushes_chain_values_once_to_the_robots_that_were_refused() {
     let mut fleet = ScriptedFleet::new(3);
     let mut robot = TestRobot::new(0);

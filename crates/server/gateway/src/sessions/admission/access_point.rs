@@ -42,6 +42,10 @@ const CHANGE_WINDOW: Duration = Duration::from_secs(15);
 
 /// The channel is idle while the median sample is below twice its usual value plus this.
 const IDLE_DELAY_MARGIN: Duration = Duration::from_millis(10);
+/// The margin in the first [`NEW_OVERLOAD_DURATION`] of an overload. The backlog after a fault causes one on a
+/// channel that is busy but sufficient, and which would never count as idle (`journal/stall-traffic.md`).
+const NEW_OVERLOAD_DELAY_MARGIN: Duration = Duration::from_millis(80);
+const NEW_OVERLOAD_DURATION: Duration = Duration::from_secs(6);
 /// After this idle time, the paused robots resume within [`PROBE_DURATION`].
 const PROBE_DELAY: Duration = Duration::from_millis(500);
 /// Two gateways together then offer the load of all scheduled syncs twice over.
@@ -101,6 +105,7 @@ struct QueueFilter {
     usual_median: Duration,
     idle_since: MonotonicTime,
     burst_since: MonotonicTime,
+    overloaded_since: MonotonicTime,
     overloaded_until: MonotonicTime,
     /// Until when the uplink is known to show the queue, so that samples need not wait for reports.
     shared_queue_until: MonotonicTime,
@@ -126,7 +131,14 @@ impl QueueFilter {
             (self.samples).map(|(time, delay)| delay * u32::from(now < time + SAMPLE_LIFETIME));
         delays.sort_unstable();
         let (delay, median) = (delays[DELAY_RANK], delays[SAMPLE_COUNT / 2]);
-        if median >= 2 * self.usual_median + IDLE_DELAY_MARGIN {
+        let is_new =
+            now < self.overloaded_until && now < self.overloaded_since + NEW_OVERLOAD_DURATION;
+        let margin = if is_new {
+            NEW_OVERLOAD_DELAY_MARGIN
+        } else {
+            IDLE_DELAY_MARGIN
+        };
+        if median >= 2 * self.usual_median + margin {
             self.idle_since = now;
         }
         if median < self.usual_median {
@@ -169,6 +181,9 @@ impl QueueFilter {
         };
         self.peak_delay = self.peak_delay.max(delay.min(delay_max));
         if self.peak_delay > BURST_PEAKS[1] {
+            if !has_recent_overload {
+                self.overloaded_since = now;
+            }
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
         QueueEstimate {
