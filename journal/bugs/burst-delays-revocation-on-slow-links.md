@@ -27,6 +27,11 @@
   | Do not forward a round's polka | 3,050 |
 
   Voting nil in both rounds at once would save about 150 ms more. It was not built, because a replica repeats only the votes of its current round.
+
+  A [later attempt](../../experiments/round-jump/README.md) started from 4,050 ms too, which the [skip of failed proposers](lying-proposer-keeps-its-turn.md) does not change. Leaving a skipped
+  round without any vote gave 3,650, sending nothing to silent peers 3,750, and both 3,500. The first can also deadlock: if two replicas jump beside two
+  crashed ones, round 0 has no quorum and the later round too few voters to attract the others. What remains is the height that was in progress, with
+  two failed rounds of 2.4 kB votes. Neighbours no longer wait for it, because [notices precede the block](../pending-notices.md).
 - **Cost:** None measured. No message or stored format changed.
 - **Test:** `burst_on_slow_links_delays_no_other_operator_beyond_three_seconds` in `testing/dst/tests/simulation/replica/bursts.rs`,
   expected to fail. `disconnected_proposers_cost_no_timeout` there fails without the partial fix, and
