@@ -36,3 +36,32 @@ The renewal p99 in ms of `thin-uplink` in virtual time without neighbours, on se
 | ML-DSA | Burst | 173, 170, 180 | 170, 170, 176 |
 | Default | Steady | 84, 81, 84 | 81, 80, 81 |
 | Default | Burst | 91, 93, 100 | 91, 91, 98 |
+
+## Which mechanisms are still needed
+
+Most constants remained after this design, so each mechanism that it or the smaller attestations might have made needless was switched off by itself. The runs had 300 or 600 robots and
+two Byzantine replicas, with router queues of 25 and 50 ms, rotations, 0.5 to 2 Mbit/s and intercontinental loss, on both suites. The figures are renewal p99s in ms.
+
+| Switched off | Where it matters most | With | Without | Outcome |
+|---|---|--:|--:|---|
+| Spaced, short repairs during an epoch change | Rotations, 25 ms queue, ML-DSA; six runs in real time | 549 to 913, 16 slowdowns | 440 to 999, 2 | Deleted |
+| | The same with the default suite | 254 to 754 | 254 to 586 | |
+| A loss lowers the delay that shows a thin uplink | Burst, 50 ms queue, ML-DSA; the worst of six seeds | 295 | 317 | Kept |
+| Spaced time requests | The same | 295 | 330 | Kept |
+| A time batch waits for the queue | 300 robots boot behind 0.5 Mbit/s; three seeds | 537 to 918 | 758 to 983 | Kept |
+| The longer repair timeout of long paths, and the probe after a stall | No run differed, but none had a stall or counted repeated repairs | | | Kept |
+
+I had expected to delete half of them. With the default suite at 1 Mbit/s or more, none of the six changed any p99 in virtual time by over 1 ms: they now serve ML-DSA alone and the thinnest uplinks.
+The other constants size budgets, suspensions and downloads, which judge a replica and not the link.
+
+## Attempts to break it
+
+Three real agents and two gateways behind a kernel limit of 2 Mbit/s, with a 50 ms queue, a 70 ms round trip and 0.5% loss. Each is one run.
+
+| Case | Result |
+|---|---|
+| An import of 10,000, two rotations and a gateway's restart at once, with two Byzantine replicas | No agent limited |
+| 40 revocations of 60 robots each in 8 s, a 20 ms queue, two Byzantine replicas | No agent limited |
+| An outage of 8 s across a rotation, with two Byzantine replicas | Leases 2.1 s after its end |
+| Both gateways restart after missing a rotation | The change is verified 1.1 s after the start. |
+| The reinstatement of 5,000 robots | All limited for 0.34 s. [Fixed](grant-downloads.md#gaps). |

@@ -122,14 +122,12 @@ impl DatagramPath {
         now < self.fragment_retries.next_time
     }
 
-    /// Returns whether the last repair has timed out, so that another may start. One that `is_urgent`
-    /// ends the gap of an epoch change, in which all leases age, so its timeout stays short.
+    /// Returns whether the last repair has timed out, so that another may start.
     /// No answer can arrive within `queue_delay`, so no timeout is shorter.
     pub(super) fn try_start_repair(
         &mut self,
         now: MonotonicTime,
         is_short_path: bool,
-        is_urgent: bool,
         queue_delay: Duration,
     ) -> bool {
         let timeout_min = if is_short_path {
@@ -137,14 +135,9 @@ impl DatagramPath {
         } else {
             LONG_PATH_REPAIR_TIMEOUT
         };
-        let timeout_max = if is_urgent {
-            LONG_PATH_REPAIR_TIMEOUT
-        } else {
-            REPAIR_TIMEOUT_MAX
-        };
         let is_due = self
             .repairs
-            .try_start_interval(now, timeout_min, timeout_max);
+            .try_start_interval(now, timeout_min, REPAIR_TIMEOUT_MAX);
         if is_due {
             self.repairs.next_time = self
                 .repairs
@@ -154,7 +147,6 @@ impl DatagramPath {
         if is_due
             && !std::mem::take(&mut self.has_fragment)
             && self.repairs.interval > 2 * timeout_min
-            && !is_urgent
         {
             self.fragment_retries.try_start_interval(
                 now,

@@ -28,7 +28,6 @@ use std::time::Duration;
 
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::{FeedMessage, FeedRefusal, FeedRequest, FeedSettings};
-use qlease_core::rate_limit::TokenBucket;
 use qlease_core::{
     Digest, MonotonicTime, ReplicaId, SignedTime, SiteId, SiteVersion, TimeNonce, TrustBundle,
     VerifyError, codec,
@@ -155,7 +154,6 @@ pub(crate) struct Subscriber {
     time_batcher: TimeBatcher,
     credited_version: SiteVersion,
     tick_credit_time: Option<MonotonicTime>,
-    repair_budget: TokenBucket,
     idle_timeout: Duration,
     uplink: UplinkEstimator,
     standby: StandbyMonitor,
@@ -175,7 +173,6 @@ impl Subscriber {
             catch_up: CatchUp::default(),
             last_quorum_time: MonotonicTime::ZERO,
             publication_deadline: None,
-            repair_budget: TokenBucket::default(),
             idle_timeout: IDLE_TIMEOUT_MIN,
             credited_version: SiteVersion::default(),
             tick_credit_time: None,

@@ -11,10 +11,6 @@ use super::budget::{Charge, Overdraft};
 use super::state::FeedEvent;
 use super::{FeedError, Subscriber, Violation};
 
-/// The time between the repairs of different feeds, after the first two. An epoch change drops most
-/// attestations at once, and a short queue would drop simultaneous answers too.
-const REPAIR_SPACING: Duration = Duration::from_millis(70);
-
 /// How long a feed stays on TCP after an overdraft that forged datagrams can have caused. A replica
 /// that continues its flood there is suspended.
 const DATAGRAM_PAUSE_DURATION: Duration = Duration::from_secs(10);
@@ -161,15 +157,8 @@ impl Subscriber {
     pub(super) fn repair_feed(&mut self, now: MonotonicTime, replica: ReplicaId) {
         let queue_delay = self.uplink.estimate_uplink(now).queue_delay;
         let is_short = self.uplink.estimate_path(now, replica).is_short();
-        let connection = &mut self.feeds[usize::from(replica.0)].connection;
-        let is_urgent = self.publication_deadline.is_some()
-            || connection.epoch.announced > Some(self.bundle.epoch);
-        let path = &mut connection.path;
-        if now >= self.repair_budget.get_ready_time(REPAIR_SPACING)
-            && path.try_start_repair(now, is_short, is_urgent, queue_delay)
-        {
-            self.repair_budget
-                .charge_cost(now, REPAIR_SPACING * u32::from(is_urgent));
+        let path = &mut self.feeds[usize::from(replica.0)].connection.path;
+        if path.try_start_repair(now, is_short, queue_delay) {
             self.update_settings(now);
             let (site, credit) = (self.site, self.get_signature_credit());
             self.feeds[usize::from(replica.0)].budget.add_credit(credit);
