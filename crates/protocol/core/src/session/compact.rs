@@ -9,6 +9,7 @@ use crate::merkle::LEAF_COUNT_MAX;
 use crate::{GrantIndex, SiteVersion};
 
 /// Writes `value` in unsigned LEB128.
+#[inline]
 pub(crate) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::Result<()> {
     while value >= 0x80 {
         (value as u8 | 0x80).serialize(writer)?;
@@ -18,6 +19,7 @@ pub(crate) fn write_number(mut value: u64, writer: &mut impl io::Write) -> io::R
 }
 
 /// Reads unsigned LEB128, and accepts only the shortest encoding.
+#[inline]
 pub(crate) fn read_number(reader: &mut impl io::Read) -> io::Result<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
@@ -50,10 +52,12 @@ pub(crate) fn read_count(reader: &mut impl io::Read) -> io::Result<u32> {
     u32::try_from(read_number(reader)?).map_err(create_data_error)
 }
 
+#[inline]
 pub(crate) fn write_index(index: &GrantIndex, writer: &mut impl io::Write) -> io::Result<()> {
     write_number(index.0.into(), writer)
 }
 
+#[inline]
 pub(crate) fn read_index(reader: &mut impl io::Read) -> io::Result<GrantIndex> {
     let index = u32::try_from(read_number(reader)?).ok();
     index
@@ -71,9 +75,12 @@ pub(crate) fn write_indexes(indexes: &[GrantIndex], writer: &mut impl io::Write)
 
 /// The datagram's size bounds the list.
 pub(crate) fn read_indexes(reader: &mut impl io::Read) -> io::Result<Vec<GrantIndex>> {
-    (0..read_number(reader)?)
-        .map(|_| read_index(reader))
-        .collect()
+    let count = read_number(reader)?;
+    let mut indexes = Vec::with_capacity(count.min(u8::MAX.into()) as usize);
+    for _ in 0..count {
+        indexes.push(read_index(reader)?);
+    }
+    Ok(indexes)
 }
 
 /// Writes a list with a length of one byte.

@@ -8,8 +8,8 @@ use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
 use super::{
-    CONTACTS_TYPE, DELIVERY_TYPE, DeliveryItem, ForwardingTag, RelayTimestamp, SYNC_TYPE,
-    SessionReply, SessionRequest, TaggedProofSet, Welcome,
+    CONTACTS_TYPE, DELIVERY_TYPE, ForwardingTag, RelayTimestamp, SYNC_TYPE, SessionReply,
+    SessionRequest, TaggedProofSet, Welcome,
 };
 use crate::codec::{self, DecodeError};
 use crate::radio::{Cookie, DATAGRAM_SIZE_MAX};
@@ -277,9 +277,10 @@ pub struct EncodedItems {
 }
 
 impl EncodedItems {
-    /// Appends `item` if the delivery then still fits a datagram, and returns whether it did.
+    /// Appends `item`, a [`DeliveryItem`](super::DeliveryItem) or a proof, if the delivery then still fits a datagram, and returns whether it did.
     #[must_use]
-    pub fn try_push(&mut self, item: &DeliveryItem) -> bool {
+    #[inline]
+    pub fn try_push(&mut self, item: &impl BorshSerialize) -> bool {
         let initial_size = self.bytes.len();
         let fits_datagram = self.count < u8::MAX
             && item.serialize(&mut self.bytes).is_ok()
@@ -303,11 +304,10 @@ impl EncodedItems {
         &self.bytes
     }
 
-    /// Removes all items, and keeps the memory that a usual delivery needs.
+    /// Removes all items, and keeps the memory.
     pub fn clear(&mut self) {
         self.count = 0;
         self.bytes.clear();
-        self.bytes.shrink_to(DELIVERY_ITEMS_SIZE_MAX / 2);
     }
 }
 

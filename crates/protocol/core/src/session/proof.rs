@@ -9,6 +9,12 @@ use crate::{GrantIndex, RobotId};
 
 /// The first byte of a proof has its [`ProofKind`] in the two lowest bits, and these flags.
 const KIND_MASK: u8 = 0x03;
+const KINDS: [ProofKind; 4] = [
+    ProofKind::Request,
+    ProofKind::Retransmission,
+    ProofKind::Answer,
+    ProofKind::Refresh,
+];
 const HAS_CONTACT_FLAG: u8 = 0x04;
 const ROBOT_ID_FLAG: u8 = 0x08;
 const ECHO_FLAG: u8 = 0x10;
@@ -108,6 +114,7 @@ impl BorshSerialize for ProofItem {
 }
 
 impl BorshDeserialize for ProofItem {
+    #[inline(always)]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let first_byte = u8::deserialize_reader(reader)?;
         let (flags, peer, proof) = read_proof(first_byte, PLAIN_ITEM_FLAGS, reader)?;
@@ -123,6 +130,7 @@ impl BorshDeserialize for ProofItem {
 }
 
 impl BorshSerialize for DeliveredProof {
+    #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let flags = (CONTEXT_FLAG * u8::from(self.pose.is_some()))
             | (ABBREVIATED_FLAG * u8::from(self.is_abbreviated));
@@ -159,6 +167,7 @@ impl DeliveredProof {
 }
 
 /// Returns the first two bytes of the short form, if `peer` has one.
+#[inline]
 fn find_short_form(peer: &PeerName) -> Option<[u8; 2]> {
     match peer {
         PeerName::Index(GrantIndex(index)) if *index < SHORT_FORM_MARKER.into() => {
@@ -168,6 +177,7 @@ fn find_short_form(peer: &PeerName) -> Option<[u8; 2]> {
     }
 }
 
+#[inline(always)]
 fn write_proof(
     peer: &PeerName,
     proof: &KeyProof,
@@ -194,6 +204,7 @@ fn write_proof(
 }
 
 /// Returns the flags too, which are `plain_flags` in the short form.
+#[inline(always)]
 fn read_proof(
     first_byte: u8,
     plain_flags: u8,
@@ -219,7 +230,7 @@ fn read_proof(
         return Err(create_data_error("proof is not in its short form"));
     }
     let proof = KeyProof {
-        kind: borsh::from_slice(&[flags & KIND_MASK])?,
+        kind: KINDS[usize::from(flags & KIND_MASK)],
         has_contact: flags & HAS_CONTACT_FLAG != 0,
         echo: read_flagged(flags & ECHO_FLAG != 0, reader)?,
         tag: BorshDeserialize::deserialize_reader(reader)?,

@@ -110,8 +110,12 @@ impl Responder {
         let batch = self.backlog.take_batch(now, count_max);
         (0..self.backlog.take_shed_count()).for_each(|_| record_outcome(Outcome::Shed));
         let sessions = &self.status_table.sessions;
-        sessions.prefetch_sessions(batch.iter().map(|datagram| &*datagram.bytes));
-        for datagram in batch {
+        let slots = sessions.find_slots(batch.iter().map(|datagram| &*datagram.bytes));
+        for (index, datagram) in batch.iter().enumerate() {
+            // The CPU would drop the prefetches of a whole batch.
+            if let Some(&Some(slot)) = slots.get(index + 1) {
+                self.status_table.sessions.prefetch_session(slot);
+            }
             self.queue_delay = now.saturating_duration_since(datagram.arrival_time);
             record_outcome(self.handle_datagram(
                 now,

@@ -13,7 +13,7 @@ use super::reply::Reply;
 use super::sources::SourceKey;
 use super::{Outcome, Responder};
 use crate::catalog::Catalog;
-use crate::sessions::{AuthenticationError, DeliveryContext, Sender, reads_inbox};
+use crate::sessions::{AuthenticationError, DeliveryContext, Sender};
 use crate::{AddressPair, Outbox};
 
 impl Responder {
@@ -55,15 +55,16 @@ impl Responder {
             decode_unverified_request(datagram).map_err(|_| Outcome::Malformed)?;
         let mut reply = create_reply(address, header, &request);
         let cookie_status = self.check_cookie(now, reply, header.cookie, outbox)?;
+        let sync = match &request {
+            SessionRequest::Sync(sync) => Some(sync),
+            _ => None,
+        };
         let result = self.status_table.sessions.authenticate_datagram(
             now,
             &catalog.site,
             address,
             header,
-            (
-                datagram,
-                matches!(&request, SessionRequest::Sync(sync) if reads_inbox(sync)),
-            ),
+            (datagram, sync),
         );
         let mut sender = result.map_err(|error| {
             if error == AuthenticationError::UnknownSession {
@@ -73,7 +74,7 @@ impl Responder {
             Outcome::Unauthenticated
         })?;
         // A cookie for each retry would feed the queue that caused it.
-        let is_retry = matches!(&request, SessionRequest::Sync(sync) if matches!(sync.kind, SyncKind::Retry { .. }));
+        let is_retry = sync.is_some_and(|sync| matches!(sync.kind, SyncKind::Retry { .. }));
         if cookie_status == CookieStatus::Outdated && !is_retry {
             self.send_cookie(now, reply, true, outbox);
         }

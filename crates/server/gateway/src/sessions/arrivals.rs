@@ -1,7 +1,7 @@
 //! The proofs that need no push, in a short log for each recipient's grant index.
 //!
 //! Storing a proof in a mailbox reads about ten cache lines of its recipient, one after the other. So
-//! senders only append most proofs here, which takes two cache lines that can be prefetched. The
+//! senders only append most proofs here, which takes two cache lines that can be loaded in advance. The
 //! recipient's sync then stores them while its mailbox is in the cache (`journal/gateway-throughput.md`).
 //!
 //! A gateway that is only the robot's backup rarely needs its mailbox. There, new proofs overwrite those
@@ -11,9 +11,12 @@
 //! any change that makes a proof urgent. Its lock comes after that of the session.
 
 use std::collections::VecDeque;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use qlease_core::session::{KeyProof, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp};
 use qlease_core::{GrantIndex, MonotonicTime};
 
@@ -21,7 +24,6 @@ use super::links::{KEY_PROOF_LIFETIME, StoredProof};
 use super::mailbox::{Mailbox, Origin};
 use super::session::Session;
 use crate::catalog::Site;
-use crate::prefetch::prefetch_value;
 
 /// The proofs of one period from 32 peers. The next one makes its sender apply the log.
 const ARRIVAL_COUNT_MAX: usize = 32;
@@ -36,9 +38,8 @@ const KIND_MASK: u8 = 0x03;
 const HAS_CONTACT_FLAG: u8 = 0x04;
 const AMBIGUOUS_VERSION_FLAG: u8 = 0x08;
 
-/// A [`StoredProof`] without a pose and a clock echo, in half a cache line.
+/// A [`StoredProof`] without a pose and a clock echo.
 #[derive(Clone, Copy, Debug)]
-#[repr(align(32))]
 pub(super) struct Arrival {
     time: MonotonicTime,
     sender: GrantIndex,
@@ -52,6 +53,7 @@ pub(super) struct Arrival {
 
 impl Arrival {
     /// Returns `None` if `proof` of `set` can never wait. The sender is as for [`Mailbox::store_proof`].
+    #[inline]
     pub(super) fn new(
         time: MonotonicTime,
         (sender, has_ambiguous_version): (GrantIndex, bool),
@@ -71,6 +73,11 @@ impl Arrival {
                 | (AMBIGUOUS_VERSION_FLAG * u8::from(has_ambiguous_version)),
             tag: proof.tag,
         })
+    }
+
+    /// Returns false if `proof` of `set` is likely to need its recipient's session.
+    pub(super) fn can_wait(set: &ProofSet, proof: &KeyProof) -> bool {
+        set.pose.is_none() && proof.echo.is_none() && proof.kind == ProofKind::Refresh
     }
 
     fn get_kind(&self) -> ProofKind {
@@ -100,9 +107,58 @@ impl Arrival {
     }
 }
 
+/// An [`Arrival`] in half a cache line. It is accessed under its log's lock, except by [`load_entry`].
+#[derive(Debug, Default)]
+#[repr(align(32))]
+struct Entry([AtomicU64; 4]);
+
+impl Entry {
+    #[inline]
+    fn write_arrival(&self, arrival: Arrival) {
+        let [a, b, c, d] = arrival.nonce;
+        let [e, f] = arrival.time_ms.to_le_bytes();
+        let words = [
+            arrival.time.0,
+            u64::from(arrival.sender.0) | u64::from(arrival.sequence) << u32::BITS,
+            u64::from_le_bytes([a, b, c, d, e, f, arrival.grant_version_byte, arrival.flags]),
+            u64::from_le_bytes(arrival.tag),
+        ];
+        (self.0.iter().zip(words)).for_each(|(word, value)| word.store(value, Relaxed));
+    }
+
+    #[inline]
+    fn read_arrival(&self) -> Arrival {
+        let [time, numbers, stamp, tag] = self.0.each_ref().map(|word| word.load(Relaxed));
+        let [a, b, c, d, e, f, grant_version_byte, flags] = stamp.to_le_bytes();
+        Arrival {
+            time: MonotonicTime(time),
+            sender: GrantIndex(numbers as u32),
+            sequence: (numbers >> u32::BITS) as u32,
+            time_ms: u16::from_le_bytes([e, f]),
+            nonce: [a, b, c, d],
+            grant_version_byte,
+            flags,
+            tag: tag.to_le_bytes(),
+        }
+    }
+}
+
+/// Loads `entry` into the CPU cache. A prefetch instruction would often be dropped.
+fn load_entry(entry: &Entry) {
+    std::hint::black_box(entry.0[0].load(Relaxed));
+}
+
 #[derive(Debug, Default)]
 #[repr(align(64))]
-pub(super) struct ArrivalLog(Mutex<LogState>);
+pub(super) struct ArrivalLog {
+    state: Mutex<LogState>,
+    /// The number of appends since the log was last empty. It changes only under the lock.
+    append_count: AtomicU32,
+    /// A ring, which exists once the log has been opened.
+    entries: OnceLock<Box<[Entry; ARRIVAL_COUNT_MAX]>>,
+}
+
+const _: () = assert!(size_of::<ArrivalLog>() == 64);
 
 #[derive(Debug, Default)]
 struct LogState {
@@ -114,88 +170,109 @@ struct LogState {
     open_until: MonotonicTime,
     /// The [`get_peer_bit`] of each peer whose next proof the recipient awaits.
     awaited_peers: u64,
-    arrivals: VecDeque<Arrival>,
 }
 
 impl ArrivalLog {
     /// Appends `arrival` if it can wait, and then returns the recipient's slot.
+    #[inline]
     pub(super) fn try_append(&self, arrival: Arrival) -> Option<u32> {
-        let mut log = self.0.lock();
-        if arrival.time >= log.open_until
-            || log.awaited_peers & get_peer_bit(arrival.sender) != 0
-            || arrival.get_kind() == ProofKind::Request && !log.is_backup
+        let state = self.state.lock();
+        if arrival.time >= state.open_until
+            || state.awaited_peers & get_peer_bit(arrival.sender) != 0
+            || arrival.get_kind() == ProofKind::Request && !state.is_backup
         {
             return None;
         }
-        if log.arrivals.len() == ARRIVAL_COUNT_MAX {
-            let is_backup = log.is_backup;
-            log.arrivals
-                .pop_front_if(|oldest| is_backup && oldest.time + SUPERSEDED_AGE <= arrival.time)?;
+        let count = self.get_append_count();
+        let entry = &self.entries.get()?[count % ARRIVAL_COUNT_MAX];
+        if count >= ARRIVAL_COUNT_MAX
+            && !(state.is_backup && entry.read_arrival().time + SUPERSEDED_AGE <= arrival.time)
+        {
+            return None;
         }
-        log.arrivals.push_back(arrival);
-        Some(log.slot)
+        entry.write_arrival(arrival);
+        // A full ring keeps its position, and the count stays small.
+        let count = if count + 1 == 2 * ARRIVAL_COUNT_MAX {
+            ARRIVAL_COUNT_MAX
+        } else {
+            count + 1
+        };
+        self.append_count.store(count as u32, Relaxed);
+        Some(state.slot)
     }
 
-    pub(super) fn prefetch_next_entry(&self) {
-        let log = self.0.lock();
-        let entries = log.arrivals.as_slices().0.as_ptr_range();
-        let is_full = log.arrivals.len() == ARRIVAL_COUNT_MAX;
-        branches::prefetch_write_data::<_, 0>(if is_full { entries.start } else { entries.end });
+    /// Loads what [`Self::try_append`] needs into the CPU cache. It takes no lock, so the misses of many logs overlap.
+    #[inline]
+    pub(super) fn load_next_entry(&self) {
+        if let Some(entries) = self.entries.get() {
+            load_entry(&entries[self.get_append_count() % ARRIVAL_COUNT_MAX]);
+        }
     }
 
-    pub(super) fn prefetch_arrivals(&self) {
-        prefetch_value(self.0.lock().arrivals.as_slices().0);
+    /// Loads what [`Self::apply_arrivals`] needs into the CPU cache.
+    pub(super) fn load_arrivals(&self) {
+        if let Some(entries) = self.entries.get() {
+            entries
+                .iter()
+                .take(self.get_append_count() + 1)
+                .step_by(2)
+                .for_each(load_entry);
+        }
     }
 
     /// Moves the proofs to the mailbox of `session`.
     pub(super) fn apply_arrivals(&self, session: &mut Session) {
-        self.0.lock().apply_arrivals(session);
+        self.move_arrivals(&self.state.lock(), session);
     }
 
     /// Does [`Self::apply_arrivals`] if the log accepts no more.
     pub(super) fn apply_if_full(&self, session: &mut Session) {
-        let mut log = self.0.lock();
-        if log.arrivals.len() == ARRIVAL_COUNT_MAX {
-            log.apply_arrivals(session);
+        if self.get_append_count() >= ARRIVAL_COUNT_MAX {
+            self.apply_arrivals(session);
         }
     }
 
     /// Accepts the proofs that `session` would not push. Only a sync whose `origin` is direct can make
     /// it await more peers.
     pub(super) fn reopen(&self, now: MonotonicTime, session: &mut Session, origin: Origin) {
-        let mut log = self.0.lock();
-        if origin == Origin::Direct || log.awaited_peers != 0 || log.slot != session.slot {
-            log.apply_arrivals(session);
+        self.entries.get_or_init(Box::default);
+        let mut state = self.state.lock();
+        if origin == Origin::Direct || state.awaited_peers != 0 || state.slot != session.slot {
+            self.move_arrivals(&state, session);
             let links = session.mailbox.links.iter_links();
             let awaited =
                 links.filter(|(_, link)| now < link.awaited_until || link.is_pose_expected);
-            log.awaited_peers = awaited.fold(0, |bits, (peer, _)| bits | get_peer_bit(peer));
+            state.awaited_peers = awaited.fold(0, |bits, (peer, _)| bits | get_peer_bit(peer));
         }
         let expiry = session.mailbox.get_primary_expiry();
-        log.open_until = expiry
+        state.open_until = expiry
             .filter(|&expiry| session.has_route(expiry))
             .unwrap_or_default();
-        log.is_backup = session.mailbox.has_other_primary(now) == Some(true);
-        log.slot = session.slot;
-        let free_count = ARRIVAL_COUNT_MAX - log.arrivals.len();
-        log.arrivals.reserve_exact(free_count);
+        state.is_backup = session.mailbox.has_other_primary(now) == Some(true);
+        state.slot = session.slot;
     }
 
     /// Accepts no further proofs, because the recipient has lost its grant.
     pub(super) fn close(&self) {
-        self.0.lock().open_until = MonotonicTime::ZERO;
+        self.state.lock().open_until = MonotonicTime::ZERO;
     }
-}
 
-impl LogState {
-    fn apply_arrivals(&mut self, session: &mut Session) {
+    fn get_append_count(&self) -> usize {
+        self.append_count.load(Relaxed) as usize
+    }
+
+    fn move_arrivals(&self, state: &MutexGuard<LogState>, session: &mut Session) {
+        let count = self.get_append_count();
         // Otherwise the proofs are for an earlier holder of the grant index.
-        if self.slot == session.slot {
-            self.arrivals
-                .iter()
-                .for_each(|arrival| arrival.store_proof(&mut session.mailbox));
+        if state.slot == session.slot
+            && let Some(entries) = self.entries.get()
+        {
+            for number in count.saturating_sub(ARRIVAL_COUNT_MAX)..count {
+                let arrival = entries[number % ARRIVAL_COUNT_MAX].read_arrival();
+                arrival.store_proof(&mut session.mailbox);
+            }
         }
-        self.arrivals.clear();
+        self.append_count.store(0, Relaxed);
     }
 }
 

@@ -5,12 +5,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use hashbrown::HashMap;
 use parking_lot::{Mutex, MutexGuard};
-use qlease_core::session::{PeerName, SessionId};
+use qlease_core::session::{PeerName, ProofItem, ProofSet, SessionId};
 use qlease_core::{GrantIndex, RobotId, SiteVersion};
 use slab::Slab;
 
-use super::arrivals::ArrivalLog;
-use super::session::Session;
+use super::arrivals::{Arrival, ArrivalLog};
+use super::session::{Sender, Session};
 use crate::catalog::Site;
 use crate::prefetch::prefetch_value;
 
@@ -58,7 +58,13 @@ impl SessionDirectory {
     }
 
     pub(super) fn lock_by_id(&self, session_id: SessionId) -> Option<MutexGuard<'_, Session>> {
-        self.lock_slot(*self.slots_by_id.get(&session_id)?)
+        self.lock_slot(self.find_slot(session_id)?)
+    }
+
+    /// Locks the session of `sender`, unless another thread has removed it since.
+    pub(super) fn lock_sender(&self, sender: &Sender) -> Option<MutexGuard<'_, Session>> {
+        self.lock_slot(sender.slot)
+            .filter(|session| session.key.get_id() == sender.header.session_id)
     }
 
     pub(super) fn lock_by_robot(&self, robot: &RobotId) -> Option<MutexGuard<'_, Session>> {
@@ -77,9 +83,8 @@ impl SessionDirectory {
         }
     }
 
-    pub(super) fn prefetch_by_id(&self, session_id: SessionId) {
-        let slot = self.slots_by_id.get(&session_id);
-        slot.inspect(|&&slot| self.prefetch_slot(slot));
+    pub(super) fn find_slot(&self, session_id: SessionId) -> Option<u32> {
+        self.slots_by_id.get(&session_id).copied()
     }
 
     pub(super) fn prefetch_by_index(&self, index: GrantIndex) {
@@ -87,15 +92,41 @@ impl SessionDirectory {
         slot.inspect(|slot| self.prefetch_slot(slot.load(Ordering::Relaxed)));
     }
 
-    /// Prefetches what a sync of `session` reads.
-    pub(super) fn prefetch_inbox(&self, session: &Session) {
+    /// Loads the links and the arrivals of `session` into the CPU cache.
+    pub(super) fn load_inbox(&self, session: &Session) {
         let log = self.find_log(session.grant_index);
         log.inspect(|log| prefetch_value(*log));
-        session.mailbox.links.prefetch_links();
-        log.inspect(|log| log.prefetch_arrivals());
+        session.mailbox.links.load_links();
+        log.inspect(|log| log.load_arrivals());
     }
 
-    fn prefetch_slot(&self, slot: u32) {
+    /// Prefetches the heads of the logs to which `set` goes.
+    pub(super) fn prefetch_recipients(&self, set: &ProofSet) {
+        for (item, index, log) in self.iter_recipients(set) {
+            prefetch_value(log);
+            if !Arrival::can_wait(set, &item.proof) {
+                self.prefetch_by_index(index);
+            }
+        }
+    }
+
+    /// Follows [`Self::prefetch_recipients`].
+    pub(super) fn load_log_entries(&self, set: &ProofSet) {
+        self.iter_recipients(set)
+            .for_each(|(_, _, log)| log.load_next_entry());
+    }
+
+    fn iter_recipients<'a>(
+        &'a self,
+        set: &'a ProofSet,
+    ) -> impl Iterator<Item = (&'a ProofItem, GrantIndex, &'a ArrivalLog)> {
+        set.proofs.iter().filter_map(|item| match item.peer {
+            PeerName::Index(index) => Some((item, index, self.find_log(index)?)),
+            PeerName::Id(_) => None,
+        })
+    }
+
+    pub(super) fn prefetch_slot(&self, slot: u32) {
         if let Some(session) = self.sessions.get(slot as usize) {
             prefetch_value(session);
         }

@@ -18,6 +18,9 @@ pub(super) const KEY_PROOF_LIFETIME: Duration = Duration::from_secs(3);
 /// Grant indexes share a bit of [`KnownGrants`] modulo this, which bounds it to 2 kB.
 const KNOWN_GRANT_BIT_COUNT: u32 = 1 << 14;
 
+/// With 30 links, a fifth of them share a hint.
+const HINT_COUNT: usize = 128;
+
 /// A peer's proof, with the fields of its sync.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct StoredProof {
@@ -104,48 +107,78 @@ impl Link {
 }
 
 /// The links by the index of the peer's grant.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Links {
     /// Apart from `links`, so that a search reads few cache lines.
     indexes: SmallVec<[GrantIndex; 40]>,
+    /// The low byte of the position at which a peer with each [`hash_peer`] was last found. It saves most searches.
+    position_hints: [u8; HINT_COUNT],
     links: Vec<Link>,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self {
+            indexes: SmallVec::new(),
+            position_hints: [0; HINT_COUNT],
+            links: Vec::new(),
+        }
+    }
+}
+
+fn hash_peer(peer: GrantIndex) -> usize {
+    (peer.0.wrapping_mul(0x9e37_79b9) >> (u32::BITS - HINT_COUNT.ilog2())) as usize
 }
 
 impl Links {
     pub(super) fn find_link(&mut self, peer: GrantIndex) -> Option<&mut Link> {
-        let index = self.find_position(peer)?;
-        Some(&mut self.links[index])
+        let position = self.find_position(peer)?;
+        Some(&mut self.links[position])
     }
 
+    #[inline]
     pub(super) fn find_or_insert_link(
         &mut self,
         now: MonotonicTime,
         peer: GrantIndex,
     ) -> &mut Link {
-        if let Some(index) = self.find_position(peer) {
-            return &mut self.links[index];
-        }
+        let position = self
+            .find_position(peer)
+            .unwrap_or_else(|| self.insert_link(now, peer));
+        &mut self.links[position]
+    }
+
+    #[inline(never)]
+    fn insert_link(&mut self, now: MonotonicTime, peer: GrantIndex) -> usize {
         if self.links.len() == self.links.capacity() {
             self.remove_unused_links(now);
-            self.links.reserve_exact(4 + self.links.len() / 8);
+            if self.links.capacity() < self.links.len() + 2 {
+                self.links.reserve_exact(4 + self.links.len() / 8);
+            }
         }
+        let position = self.links.len();
+        self.position_hints[hash_peer(peer)] = position as u8;
         self.indexes.push(peer);
         self.links.push(Link::default());
-        self.links.last_mut().expect("a link was just added")
+        position
     }
 
-    /// A peer has one entry at most. Without an early exit the loop is vectorized, and mispredicts no branch.
-    fn find_position(&self, peer: GrantIndex) -> Option<usize> {
-        let numbers = self.indexes.iter().enumerate();
-        let number = numbers.fold(0, |number, (index, &other)| {
-            number | ((index as u32 + 1) * u32::from(other == peer))
-        });
-        (number as usize).checked_sub(1)
+    #[inline]
+    fn find_position(&mut self, peer: GrantIndex) -> Option<usize> {
+        let hint = &mut self.position_hints[hash_peer(peer)];
+        if self.indexes.get(usize::from(*hint)) == Some(&peer) {
+            return Some(usize::from(*hint));
+        }
+        search_peer(&self.indexes, peer).inspect(|&position| *hint = position as u8)
     }
 
-    pub(super) fn prefetch_links(&self) {
+    pub(super) fn load_links(&self) {
         prefetch_value(&self.indexes[..]);
-        prefetch_value(&self.links[..]);
+        // Prefetch instructions beyond the CPU's few miss buffers would be dropped, so this reads each cache line.
+        let fields = self.links.iter().map(|link| {
+            u8::from(link.proof.is_some()) ^ u8::from(link.needs_id) ^ link.trusted_until.0 as u8
+        });
+        std::hint::black_box(fields.fold(0, |left, right| left ^ right));
     }
 
     pub(super) fn iter_links(&mut self) -> impl Iterator<Item = (GrantIndex, &mut Link)> {
@@ -157,6 +190,9 @@ impl Links {
             if self.links[index].is_unused(now) {
                 self.indexes.swap_remove(index);
                 self.links.swap_remove(index);
+                if let Some(&moved) = self.indexes.get(index) {
+                    self.position_hints[hash_peer(moved)] = index as u8;
+                }
             }
         }
         if self.links.capacity() > 16 + 2 * self.links.len() {
@@ -164,6 +200,18 @@ impl Links {
             self.indexes.shrink_to_fit();
         }
     }
+}
+
+/// A peer has one entry at most. Without an early exit the loop is vectorized, and mispredicts no branch.
+#[inline(never)]
+fn search_peer(indexes: &[GrantIndex], peer: GrantIndex) -> Option<usize> {
+    let number = indexes
+        .iter()
+        .enumerate()
+        .fold(0, |found, (position, &other)| {
+            found | ((position as u32 + 1) & u32::from(other == peer).wrapping_neg())
+        });
+    (number as usize).checked_sub(1)
 }
 
 /// The grants that a robot's process probably holds. After a wrong guess, the robot asks.

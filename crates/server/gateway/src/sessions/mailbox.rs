@@ -185,6 +185,7 @@ impl Mailbox {
     }
 
     /// Stores a proof from the robot with the grant index `peer`, and decides whether it is pushed.
+    #[inline(always)]
     pub(super) fn store_proof(
         &mut self,
         now: MonotonicTime,
@@ -228,6 +229,7 @@ impl Mailbox {
     }
 
     /// Records that the robot has sent a proof to the robot with the grant index `peer`.
+    #[inline(always)]
     pub(super) fn record_recipient(
         &mut self,
         (now, site): (MonotonicTime, &Site),
@@ -247,6 +249,7 @@ impl Mailbox {
     }
 
     /// Records the robot's own `item` for the robot with the grant index `peer`, and queues what it asks for.
+    #[inline(always)]
     pub(super) fn record_sent_proof(
         &mut self,
         (now, site): (MonotonicTime, &Site),

@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use qlease_core::grant::compute_robot_key_hash;
 use qlease_core::radio::Cookie;
 use qlease_core::session::{
-    HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Welcome,
+    HandshakeReply, Hello, SessionHeader, SessionId, SessionKey, SessionReply, Sync, Welcome,
 };
 use qlease_core::status::ReportedStatus;
 use qlease_core::{Digest, Grant, MonotonicTime, RobotId};
@@ -51,7 +51,7 @@ use self::outages::OutageEstimator;
 use self::recovery::RecoveryPush;
 use self::session::Session;
 pub(crate) use self::session::{AuthenticationError, DeliveryContext, DeliveryQueue, Sender};
-pub(crate) use self::syncs::reads_inbox;
+use self::syncs::reads_inbox;
 use crate::catalog::{Catalog, Site};
 use crate::responder::COOKIE_LIFETIME_MAX;
 use crate::{AddressPair, Outbox};
@@ -136,29 +136,40 @@ impl SessionTable {
         })
     }
 
-    /// Starts to load the sessions of a batch of `datagrams` into the CPU cache.
-    pub(crate) fn prefetch_sessions<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+    /// Finds the slot of the session of each of a batch's `datagrams`. The look-ups' cache misses overlap.
+    pub(crate) fn find_slots<'a>(
+        &self,
+        datagrams: impl Iterator<Item = &'a [u8]>,
+    ) -> Vec<Option<u32>> {
         let directory = self.directory.read();
-        datagrams
-            .filter_map(SessionId::from_request)
-            .for_each(|id| directory.prefetch_by_id(id));
+        Vec::from_iter(
+            datagrams.map(|datagram| directory.find_slot(SessionId::from_request(datagram)?)),
+        )
     }
 
-    /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`. If its
-    /// request `reads_inbox`, that is prefetched meanwhile.
+    /// Starts to load the session in `slot` into the CPU cache.
+    pub(crate) fn prefetch_session(&self, slot: u32) {
+        self.directory.read().prefetch_slot(slot);
+    }
+
+    /// Verifies `datagram`, which starts with `header` and has a valid cookie for `address`. What its `sync`
+    /// needs is prefetched meanwhile.
     pub(crate) fn authenticate_datagram(
         &self,
         now: MonotonicTime,
         site: &Site,
         address: AddressPair,
         header: SessionHeader,
-        (datagram, reads_inbox): (&[u8], bool),
+        (datagram, sync): (&[u8], Option<&Sync>),
     ) -> Result<Sender, AuthenticationError> {
         let (directory, local_ip) = (self.directory.read(), address.local_ip.or(self.listen_ip));
         let session = directory.lock_by_id(header.session_id);
         let mut session = session.ok_or(AuthenticationError::UnknownSession)?;
-        if reads_inbox {
-            directory.prefetch_inbox(&session);
+        if let Some(sync) = sync.filter(|sync| reads_inbox(sync)) {
+            directory.load_inbox(&session);
+            sync.proofs
+                .iter()
+                .for_each(|tagged| directory.prefetch_recipients(&tagged.set));
         }
         session.authenticate_datagram(now, site, (address, local_ip), header, datagram)
     }
@@ -280,7 +291,7 @@ impl SessionTable {
                 && session.queued_deadline == deadline
             {
                 session.queued_deadline = MonotonicTime::MAX;
-                directory.prefetch_inbox(&session);
+                directory.load_inbox(&session);
                 directory.apply_logs(&context.catalog.site, &mut session);
                 let is_due =
                     |deadline: Option<MonotonicTime>| deadline.is_some_and(|time| time <= now);

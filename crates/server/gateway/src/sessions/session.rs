@@ -47,6 +47,7 @@ pub(crate) enum AuthenticationError {
 #[derive(Clone, Debug)]
 pub(crate) struct Sender {
     pub(crate) robot: RobotId,
+    pub(super) slot: u32,
     pub(super) header: SessionHeader,
     /// A version in which the robot has no grant. It keeps its session, to learn and report that.
     pub(crate) removal_version: Option<SiteVersion>,
@@ -235,6 +236,7 @@ impl Session {
         self.last_use_time = now;
         Ok(Sender {
             robot: self.robot.clone(),
+            slot: self.slot,
             header,
             removal_version,
             address,

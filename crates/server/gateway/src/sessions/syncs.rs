@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::MutexGuard;
 use qlease_core::session::{
-    DeliveryItem, ExchangeMessage, PeerName, ProofItem, ProofSet, Schedule, Shedding, Sync,
-    SyncItem, SyncKind, TaggedProofSet,
+    DeliveryItem, ExchangeMessage, PeerName, ProofSet, Schedule, Shedding, Sync, SyncItem,
+    SyncKind, TaggedProofSet,
 };
 use qlease_core::{GrantIndex, MonotonicTime, RobotId, SiteVersion};
 use smallvec::SmallVec;
@@ -20,7 +20,6 @@ use super::outages::OUTAGE_RANGE_MS;
 use super::recovery::resume_robots;
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
-use crate::prefetch::prefetch_value;
 
 /// With the next two, a robot can send 1,000 key proofs or 50 key exchange steps a second, or ask for
 /// 200 grants. 100 contacts that each last 4 s need at most 250, 50 and 25.
@@ -64,13 +63,16 @@ impl SessionTable {
         let (now, directory) = (context.now, self.directory.read());
         self.queue_notices(&directory, context);
         // Another thread may have removed the session since it authenticated `sender`.
-        let Some(mut session) = directory.lock_by_id(sender.header.session_id) else {
+        let Some(mut session) = directory.lock_sender(sender) else {
             return true;
         };
         let is_within_limit = session.try_charge_cost(now, Some(sender.route), compute_cost(&sync));
         if !is_within_limit && lease_answer.is_none() {
             return false;
         }
+        sync.proofs
+            .iter()
+            .for_each(|tagged| directory.load_log_entries(&tagged.set));
         let reads_inbox = reads_inbox(&sync);
         if reads_inbox {
             directory.apply_logs(&context.catalog.site, &mut session);
@@ -162,13 +164,14 @@ impl SessionTable {
         };
         let (now, directory) = (context.now, self.directory.read());
         directory.prefetch_by_index(set.sender);
+        directory.prefetch_recipients(&set);
         self.queue_notices(&directory, context);
         let name = PeerName::Index(set.sender);
         let Peer::Present(mut session) = directory.lock_peer(&context.catalog.site, &name) else {
             return false;
         };
         if set.pose.is_some() {
-            directory.prefetch_inbox(&session);
+            directory.load_inbox(&session);
         }
         if !(session.key.verify_forwarded(bytes)
             && session.forwarded_sets.admit_sequence(now, set.sequence)
@@ -176,6 +179,7 @@ impl SessionTable {
         {
             return false;
         }
+        directory.load_log_entries(&set);
         if set.is_primary && session.forwarded_sets.is_newest(set.sequence) {
             session.mailbox.record_primary(now, Origin::Forwarded);
             let slot = session.slot;
@@ -210,26 +214,13 @@ impl SessionTable {
             self.paths.replace_path(&mut session.path, Some(path));
         }
         let receipts: SmallVec<[_; 32]> = MutexGuard::unlocked(session, || {
-            let find_log = |item: &ProofItem| match item.peer {
-                PeerName::Index(index) if index != sender.0 => Some((
-                    index,
-                    directory.find_log(index)?,
-                    Arrival::new(now, sender, set, &item.proof),
-                )),
-                _ => None,
-            };
-            for (index, log, arrival) in set.proofs.iter().filter_map(find_log) {
-                prefetch_value(log);
-                if arrival.is_none() {
-                    directory.prefetch_by_index(index);
-                }
-            }
-            for (_, log, _) in set.proofs.iter().filter_map(find_log) {
-                log.prefetch_next_entry();
-            }
             let receipts = set.proofs.iter().map(|item| {
-                if let Some((index, log, Some(arrival))) = find_log(item)
-                    && let Some(slot) = log.try_append(arrival)
+                if let PeerName::Index(index) = item.peer
+                    && index != sender.0
+                    && let Some(arrival) = Arrival::new(now, sender, set, &item.proof)
+                    && let Some(slot) = directory
+                        .find_log(index)
+                        .and_then(|log| log.try_append(arrival))
                 {
                     return Receipt::Accepted(index, Some(slot));
                 }
@@ -348,7 +339,7 @@ impl SessionTable {
 }
 
 /// Returns false for a sync that only keeps its session, as at a robot's backup gateway.
-pub(crate) fn reads_inbox(sync: &Sync) -> bool {
+pub(super) fn reads_inbox(sync: &Sync) -> bool {
     sync.kind != SyncKind::Extra
         || sync.lease.is_some()
         || sync.proofs.is_some()

@@ -169,7 +169,7 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
     }
 
     fn write_grant(&mut self, peer: GrantIndex, link: &mut Link) {
-        let proof = link.proof.filter(|_| self.is_proof_due(link));
+        let proof = link.proof.as_ref().filter(|_| self.is_proof_due(link));
         // Retransmissions follow a failover, and their recipients have the grant from the other gateway.
         let is_unknown = proof.is_some_and(|stored| {
             stored.proof.kind != ProofKind::Retransmission && !self.is_grant_held(peer)
@@ -216,7 +216,7 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
     }
 
     fn write_proof(&mut self, peer: GrantIndex, link: &mut Link) {
-        let Some(stored) = link.proof.filter(|_| self.is_proof_due(link)) else {
+        let Some(stored) = link.proof.as_ref().filter(|_| self.is_proof_due(link)) else {
             return;
         };
         // The robot forgets a peer once its proof has expired. An urgent proof may repair a loss.
@@ -239,13 +239,13 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         } else {
             return;
         };
-        self.write_item(&DeliveryItem::Proof(DeliveredProof {
+        self.write_item(&DeliveredProof {
             peer: name,
             stamp: stored.stamp,
             is_abbreviated,
             pose: stored.pose,
             proof: stored.proof,
-        }));
+        });
     }
 
     fn write_notice(&mut self, peer: RobotId, site_version: SiteVersion) {
@@ -257,7 +257,9 @@ impl<F: FnMut(&EncodedItems)> DeliveryWriter<'_, F> {
         });
     }
 
-    fn write_item(&mut self, item: &DeliveryItem) {
+    /// `item` is a [`DeliveryItem`], or a proof, which is encoded like one.
+    #[inline]
+    fn write_item(&mut self, item: &impl borsh::BorshSerialize) {
         if !self.items.try_push(item) {
             self.flush_items();
             let is_written = self.items.try_push(item);
