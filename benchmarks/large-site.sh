@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Runs scenarios/scale/large-site.toml with both gateways on cores 0 to 7, and all else on the other cores.
+# Runs scenarios/scale/large-site.toml with both gateways on cores 0 to 5, and all else on the other cores.
 # Arguments go to `qlease-chaos run`.
 set -euo pipefail
 
 scenario=$(dirname "$0")/../scenarios/scale/large-site.toml
-taskset --cpu-list "8-$(($(nproc) - 1))" qlease-chaos run "$scenario" "$@" &
+taskset --cpu-list "6-$(($(nproc) - 1))" qlease-chaos run "$scenario" "$@" &
 runner_pid=$!
 trap 'kill "$runner_pid"' INT TERM
 gateway_pids=()
@@ -13,6 +13,6 @@ while ((${#gateway_pids[@]} < 2)) && kill -0 "$runner_pid"; do
   mapfile -t gateway_pids < <(pgrep --parent "$runner_pid" --full ' gateway ')
 done
 for pid in "${gateway_pids[@]}"; do
-  taskset --all-tasks --cpu-list --pid 0-7 "$pid" >/dev/null
+  taskset --all-tasks --cpu-list --pid 0-5 "$pid" >/dev/null
 done
 wait "$runner_pid"
