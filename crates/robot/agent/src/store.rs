@@ -16,7 +16,7 @@ use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap};
 use qlease_core::site_policy::CONSERVATIVE_SPEED_RANGE_MM_S;
 use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneTable};
 use qlease_core::{Digest, GrantTable, RobotId, TrustBundle, codec};
-use qlease_robot::{PairKeyRecord, RobotKey};
+use qlease_robot::{GatewayPin, PairKeyRecord, RobotKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -28,6 +28,7 @@ const PILOT_END_FILE_NAME: &str = "pilot-ended";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
 const ZONE_TABLE_FILE_NAME: &str = "zone-table.bin";
+const GATEWAY_PIN_FILE_NAME: &str = "gateway-pins.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 
 /// The largest map with its format version.
@@ -35,6 +36,9 @@ pub(crate) const ENCODED_SITE_MAP_SIZE_MAX: usize = 1 + SITE_MAP_SIZE_MAX;
 
 /// The format version and an optional speed.
 const POLICY_SPEED_FILE_SIZE_MAX: usize = 4;
+
+/// Above the size of 32 pins with IPv6 addresses.
+const GATEWAY_PIN_FILE_SIZE_MAX: usize = 4096;
 
 /// Above the size of the largest cache whose robot IDs all have the maximum length.
 const PAIR_KEY_FILE_SIZE_MAX: usize = 9 << 20;
@@ -208,6 +212,26 @@ impl StateDirectory {
     pub(crate) fn write_grant_table(&self, table: &GrantTable) -> Result<(), ConfigError> {
         let path = self.path.join(GRANT_TABLE_FILE_NAME);
         write_file(&path, &codec::encode(table), FileAccess::Private)
+    }
+
+    /// Reads the pins of the gateways. Those of a previous key of the robot are omitted.
+    pub(crate) fn read_gateway_pins(&self) -> Result<Vec<GatewayPin>, ConfigError> {
+        let file: Option<(Digest, _)> = self.read_value(
+            GATEWAY_PIN_FILE_NAME,
+            GATEWAY_PIN_FILE_SIZE_MAX,
+            codec::decode,
+        )?;
+        let file = file.filter(|(own_key_hash, _)| *own_key_hash == self.key.get_key_hash());
+        Ok(file.map(|(_, pins)| pins).unwrap_or_default())
+    }
+
+    pub(crate) fn write_gateway_pins(&self, pins: &[GatewayPin]) -> Result<(), ConfigError> {
+        let path = self.path.join(GATEWAY_PIN_FILE_NAME);
+        write_file(
+            &path,
+            &codec::encode(&(self.key.get_key_hash(), pins)),
+            FileAccess::Private,
+        )
     }
 
     /// Decodes the file `file_name` of at most `size_max` bytes, if it exists.

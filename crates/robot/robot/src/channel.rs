@@ -5,7 +5,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::radio::{FragmentSize, Query, Request, RobotMessage, Selection};
-use qlease_core::session::SessionRequest;
+use qlease_core::session::{SessionId, SessionRequest};
 use qlease_core::{Digest, Epoch, MonotonicTime, SiteId, codec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -16,6 +16,12 @@ use crate::link::GatewayLink;
 use crate::mapping::GatewayMapping;
 use crate::traffic::TrafficControl;
 
+/// A gateway's address, and the ID of the robot's session key with it. The ID is public, and depends on both their keys.
+pub type GatewayPin = (SocketAddr, SessionId);
+
+/// The gateways of four sites.
+const GATEWAY_PIN_COUNT_MAX: usize = 4 * crate::GATEWAY_COUNT_MAX;
+
 /// The robot's links to all of its gateways.
 #[derive(Debug)]
 pub(crate) struct Channel {
@@ -23,6 +29,8 @@ pub(crate) struct Channel {
     /// The epoch that requests name.
     pub(crate) epoch: Epoch,
     pub(crate) links: Vec<GatewayLink>,
+    /// The pins of the gateways without a link, most recent first.
+    unused_pins: Vec<GatewayPin>,
     /// The index of the gateway that got the latest request for an object.
     last_request_gateway: usize,
     pub(crate) random: ChaCha20Rng,
@@ -44,6 +52,7 @@ impl Channel {
             site: config.site,
             epoch: config.trust_bundle.epoch,
             links: links.collect(),
+            unused_pins: Vec::new(),
             last_request_gateway: primary,
             random,
             request_id_seed,
@@ -58,12 +67,33 @@ impl Channel {
         }
         let find_link = |&address| self.links.iter().position(|link| link.address == address);
         let mapping = GatewayMapping(addresses.iter().map(find_link).collect());
+        let pins = self.export_pins();
         mapping.remap_items(&mut self.links, |index| {
             GatewayLink::new(addresses[index], self.request_id_seed)
         });
+        self.import_pins(pins);
         let random_gateway = self.random.random_range(0..addresses.len().max(1));
         self.traffic.remap_gateways(&mapping, random_gateway);
         Some(mapping)
+    }
+
+    pub(crate) fn export_pins(&self) -> Vec<GatewayPin> {
+        let pins = self
+            .links
+            .iter()
+            .filter_map(|link| Some((link.address, link.session.pinned_id?)));
+        pins.chain(self.unused_pins.iter().copied())
+            .take(GATEWAY_PIN_COUNT_MAX)
+            .collect()
+    }
+
+    pub(crate) fn import_pins(&mut self, mut pins: Vec<GatewayPin>) {
+        pins.retain(|&(address, id)| {
+            let link = self.links.iter_mut().find(|link| link.address == address);
+            link.map(|link| link.session.pinned_id.get_or_insert(id))
+                .is_none()
+        });
+        self.unused_pins = pins;
     }
 
     /// Samples a duration uniformly from zero to `maximum`.

@@ -31,6 +31,7 @@ pub mod udp;
 mod verdict;
 mod view;
 
+pub use channel::GatewayPin;
 pub use config::{ConfigError, GATEWAY_COUNT_MAX, RobotConfig, RobotSettings};
 pub use error::{DatagramError, ObjectError};
 pub use event::{Event, Renewal, TrafficClass, Transmit};

@@ -4,7 +4,7 @@
 //! specifies the handshake.
 //!
 //! Any host can answer a hello. But a gateway derives the same key after a restart, so the robot *pins* its
-//! first key. It uses another only until a welcome shows that the gateway still has the pinned one.
+//! first key, and the agent stores that pin. It uses another key only until a welcome shows that the gateway still has the pinned one.
 
 use alloc::boxed::Box;
 use core::net::SocketAddr;
@@ -12,7 +12,7 @@ use core::time::Duration;
 
 use qlease_core::radio::{Cookie, CookieReply};
 use qlease_core::session::{
-    SessionHeader, SessionKey, SessionRequest, SessionTag, SyncKind, Welcome,
+    SessionHeader, SessionId, SessionKey, SessionRequest, SessionTag, SyncKind, Welcome,
 };
 use qlease_core::{Digest, MonotonicTime};
 
@@ -48,7 +48,9 @@ pub(crate) struct GatewayLink {
 pub(crate) struct LinkSession {
     key: Option<Box<SessionKey>>,
     pinned_key: Option<Box<SessionKey>>,
-    /// When `key` gets pinned, if it differs from `pinned_key`.
+    /// The ID of the pinned key. After the robot's start it has only this, from [`Robot::import_gateway_pins`](crate::Robot::import_gateway_pins).
+    pub(crate) pinned_id: Option<SessionId>,
+    /// When `key` gets pinned, if it differs from the pinned key.
     pin_time: Option<MonotonicTime>,
     /// It never decreases, so a delayed welcome cannot make the robot repeat a number that it has sent.
     last_sent_sequence: u64,
@@ -193,9 +195,15 @@ impl LinkSession {
         if self.pinned_key.as_deref().is_some_and(has_tag) {
             self.key.clone_from(&self.pinned_key);
             self.pin_time = None;
-        } else if let Some(key) = self.needs_hello().then(derive_key).filter(has_tag) {
-            self.pin_time = self.pinned_key.is_some().then(|| now + PIN_DELAY);
-            self.pinned_key.get_or_insert_with(|| Box::new(key.clone()));
+        } else if (self.needs_hello() || self.has_unpinned_key() && self.pinned_key.is_none())
+            && let Some(key) = Some(derive_key()).filter(has_tag)
+            && let is_pinned = *self.pinned_id.get_or_insert(key.get_id()) == key.get_id()
+            && (is_pinned || self.needs_hello())
+        {
+            self.pin_time = (!is_pinned).then(|| now + PIN_DELAY);
+            if is_pinned {
+                self.pinned_key = Some(Box::new(key.clone()));
+            }
             self.key = Some(Box::new(key));
         } else {
             return;
@@ -288,6 +296,7 @@ impl LinkSession {
         if self.is_confirmed {
             if self.pin_time.take_if(|time| *time <= now).is_some() {
                 self.pinned_key.clone_from(&self.key);
+                self.pinned_id = self.get_key().map(SessionKey::get_id);
             }
             if now >= self.retry_time + IDLE_SESSION_INTERVAL {
                 self.attempt_count = 0;

@@ -240,6 +240,13 @@ impl TrafficControl {
         self.copy_period_count = self.copy_period_count.max(period_count);
     }
 
+    /// Records that `gateway` lacks the robot's syncs. It asks again while that lasts.
+    pub(crate) fn record_copy_request(&mut self, gateway: usize) {
+        if gateway != self.get_primary() {
+            self.copy_period_count = self.copy_period_count.max(COPY_PERIOD_COUNTS[0]);
+        }
+    }
+
     /// Returns the gateways that get a copy of the proofs of a scheduled sync to `gateway`. A queue
     /// also makes peers repeat requests, and copies would feed it.
     pub(crate) fn list_copy_gateways(&self, gateway: usize) -> GatewayIndexes {

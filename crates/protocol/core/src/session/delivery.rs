@@ -65,6 +65,8 @@ pub enum DeliveryItem {
     Table(TableReply),
     /// The [`RadioAdvice::queue_delay`], in a push. A queue can double before the robot's next reply.
     QueueDelay(QueueDelay),
+    /// The gateway serves robots with poses, and no other gateway forwards this robot's syncs to it.
+    CopyRequest,
 }
 
 /// A gateway's advice on when to sync. The robot bounds every field.
@@ -91,6 +93,7 @@ const INTRODUCTIONS_TYPE: u8 = 7;
 const TABLE_TYPE: u8 = 8;
 const QUEUE_DELAY_TYPE: u8 = 9;
 const PENDING_REMOVAL_TYPE: u8 = 12;
+const COPY_REQUEST_TYPE: u8 = 13;
 
 impl BorshSerialize for DeliveryItem {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -119,6 +122,7 @@ impl BorshSerialize for DeliveryItem {
             }
             Self::Schedule(schedule) => (SCHEDULE_TYPE, schedule).serialize(writer),
             Self::QueueDelay(delay) => (QUEUE_DELAY_TYPE, delay).serialize(writer),
+            Self::CopyRequest => COPY_REQUEST_TYPE.serialize(writer),
             Self::Table(reply) => (TABLE_TYPE, reply).serialize(writer),
             Self::Introductions(indexes) => {
                 INTRODUCTIONS_TYPE.serialize(writer)?;
@@ -153,6 +157,7 @@ impl BorshDeserialize for DeliveryItem {
             SCHEDULE_TYPE => Self::Schedule(Schedule::deserialize_reader(reader)?),
             INTRODUCTIONS_TYPE => Self::Introductions(read_indexes(reader)?),
             QUEUE_DELAY_TYPE => Self::QueueDelay(QueueDelay::deserialize_reader(reader)?),
+            COPY_REQUEST_TYPE => Self::CopyRequest,
             TABLE_TYPE => Self::Table(TableReply::deserialize_reader(reader)?),
             item_type => {
                 return Err(create_data_error(format_args!(

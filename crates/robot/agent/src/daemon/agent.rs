@@ -322,6 +322,7 @@ impl Agent {
     pub(super) fn replace_robot(&mut self, mut robot: Robot) {
         robot.enable_challenges();
         robot.enable_grant_table(self.robot.get_grant_table().cloned().unwrap_or_default());
+        robot.import_gateway_pins(self.robot.export_gateway_pins());
         for record in self.robot.export_pair_keys() {
             robot.import_pair_key(&record);
         }

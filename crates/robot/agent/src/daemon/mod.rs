@@ -206,6 +206,10 @@ fn create_robot(robot_config: RobotConfig, state: &StateDirectory) -> Result<Rob
         tracing::warn!(%error, "cannot read the grant table, so it will be downloaded again");
         Default::default()
     }));
+    robot.import_gateway_pins(state.read_gateway_pins().unwrap_or_else(|error| {
+        tracing::warn!(%error, "cannot read the gateways' pins, so the first replies are pinned");
+        Vec::new()
+    }));
     match state.read_pair_keys() {
         Ok(records) => records
             .iter()

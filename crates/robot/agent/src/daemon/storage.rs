@@ -1,4 +1,4 @@
-//! Stores the newest epoch, the preview of the next, the pair keys, and the site's grant table, zone table, map and conservative speed.
+//! Stores the newest epoch, the preview of the next, the pair keys, the gateways' pins, and the site's grant table, zone table, map and conservative speed.
 //!
 //! After a change of a replica or of the suite, the agent reads no datagram until the new bundle is stored, so
 //! that no restart returns to one that it has stopped trusting (R11). Otherwise a faulty disk delays no renewal.
@@ -14,7 +14,7 @@ use qlease_core::epoch_preview::{EpochPreview, PreviewTag};
 use qlease_core::site_map::SiteMap;
 use qlease_core::zone_names::ZoneTable;
 use qlease_core::{Digest, GrantTable, MonotonicTime, TrustBundle};
-use qlease_robot::PairKeyRecord;
+use qlease_robot::{GatewayPin, PairKeyRecord};
 
 use super::agent::SharedAgent;
 use crate::StateDirectory;
@@ -62,6 +62,7 @@ struct Snapshot {
     trust_bundle: Arc<TrustBundle>,
     has_grant: bool,
     pair_keys: Vec<PairKeyRecord>,
+    gateway_pins: Vec<GatewayPin>,
     grant_table: Option<GrantTable>,
     zone_table: Option<ZoneTable>,
     site_map: Option<(Digest, Arc<SiteMap>)>,
@@ -174,6 +175,10 @@ impl StateWriter {
                 .write_policy_speed(current.policy_speed_mm_s)?;
             self.stored.policy_speed_mm_s = current.policy_speed_mm_s;
         }
+        if current.gateway_pins != self.stored.gateway_pins {
+            self.directory.write_gateway_pins(&current.gateway_pins)?;
+            self.stored.gateway_pins = current.gateway_pins;
+        }
         if current.pair_keys != self.stored.pair_keys {
             self.directory.write_pair_keys(&current.pair_keys)?;
             self.stored.pair_keys = current.pair_keys;
@@ -222,6 +227,7 @@ fn create_snapshot(agent: &SharedAgent) -> Snapshot {
         trust_bundle: Arc::clone(robot.get_trust_bundle()),
         has_grant: robot.get_grant().is_some(),
         grant_table: robot.get_grant_table().cloned(),
+        gateway_pins: robot.export_gateway_pins(),
         pair_keys: robot.export_pair_keys().collect(),
     }
 }

@@ -50,6 +50,20 @@ impl PeerSet {
         if !self.pose_clock.has_pose(now) {
             return;
         }
+        let introduced = self
+            .neighbours
+            .iter()
+            .filter(|neighbour| neighbour.introduction.is_some());
+        let mut count = introduced.count();
+        // Another gateway has a true list, so none of these peers is worth a key exchange.
+        let cost = NEW_INTRODUCTION_COST * indexes.len().saturating_sub(count) as u32;
+        let mut limit = self.extra_syncs[gateway].introduction_limit;
+        if !limit.try_charge_cost(now, cost, NEW_INTRODUCTION_BURST) {
+            context.traffic.record_introduction_fault(gateway);
+            if gateway != context.traffic.get_primary() {
+                return;
+            }
+        }
         if gateway == context.traffic.get_primary() {
             for introduction in self
                 .neighbours
@@ -59,11 +73,6 @@ impl PeerSet {
                 introduction.expiry = introduction.expiry.min(now + OMITTED_LIFETIME);
             }
         }
-        let mut count = self
-            .neighbours
-            .iter()
-            .filter(|neighbour| neighbour.introduction.is_some())
-            .count();
         for &index in indexes.iter().take(INTRODUCTION_COUNT_MAX) {
             let robot_id = self.find_granted_robot(context, index);
             let known = robot_id

@@ -50,8 +50,12 @@ impl PeerSet {
             DeliveryItem::Introductions(indexes) => {
                 return self.handle_introductions(context, gateway, &indexes);
             }
+            DeliveryItem::CopyRequest if self.pose_clock.has_pose(context.now) => {
+                return context.traffic.record_copy_request(gateway);
+            }
             DeliveryItem::Table(reply) => return self.handle_table_reply(context, gateway, reply),
-            DeliveryItem::Summary(_)
+            DeliveryItem::CopyRequest
+            | DeliveryItem::Summary(_)
             | DeliveryItem::Refusal(_)
             | DeliveryItem::ChainValues { .. }
             | DeliveryItem::QueueDelay(_)

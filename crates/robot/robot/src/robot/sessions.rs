@@ -2,6 +2,7 @@
 //! syncs and push to it.
 
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use core::net::SocketAddr;
 
 use qlease_core::MonotonicTime;
@@ -9,13 +10,24 @@ use qlease_core::radio::CookieReply;
 use qlease_core::session::{HandshakeReply, Hello, SessionKey};
 
 use super::Robot;
-use crate::channel::Channel;
+use crate::channel::{Channel, GatewayPin};
 use crate::event::TrafficClass;
 use crate::link::{GatewayLink, SessionStep};
 use crate::policy::{HELLO_SPREAD, IDLE_SESSION_INTERVAL};
 use crate::traffic::GatewayIndexes;
 
 impl Robot {
+    /// Returns the pins to persist, by which the robot recognizes its gateways.
+    pub fn export_gateway_pins(&self) -> Vec<GatewayPin> {
+        self.renewal.channel.export_pins()
+    }
+
+    /// Restores the persisted pins of this robot key, before the first datagram. Another host then cannot take a
+    /// gateway's session by answering the first hello. An outdated pin is replaced after 10 minutes.
+    pub fn import_gateway_pins(&mut self, pins: Vec<GatewayPin>) {
+        self.renewal.channel.import_pins(pins);
+    }
+
     /// Sends the hellos and empty syncs that are due.
     pub(super) fn maintain_sessions(&mut self, now: MonotonicTime) {
         self.renewal.channel.traffic.finish_return(now);

@@ -195,6 +195,32 @@ fn gateways_with_new_keys_withdraw_a_lease_only_once_one_key_is_pinned() {
 }
 
 #[test]
+fn host_that_answers_the_hellos_of_a_restarted_robot_cannot_withdraw_a_lease() {
+    for outage_ms in [0, 3000] {
+        let mut fleet = Fleet::boot(1);
+        fleet.run_for(3000);
+        let pins = fleet.robots[0].export_gateway_pins();
+        fleet.robots[0] = fleet.create_robot(0);
+        // An agent gets its gateways once their names have resolved.
+        let (now, robot) = (fleet.now, &mut fleet.robots[0]);
+        let addresses = Vec::from_iter(robot.iter_gateways());
+        robot.set_gateways(now, &[]).unwrap();
+        robot.import_gateway_pins(pins.clone());
+        robot.set_gateways(now, &addresses).unwrap();
+        fleet.filter = Box::new(|datagram| Hello::decode(&datagram.payload).is_err());
+        let hello_count = answer_hellos(&mut fleet, outage_ms);
+        fleet.filter = Box::new(|_| true);
+        assert!(hello_count + answer_hellos(&mut fleet, 10_000) >= 2);
+        assert!(
+            !fleet.events.contains(&Event::LeaseWithdrawn),
+            "outage_ms {outage_ms}"
+        );
+        assert_eq!(fleet.robots[0].export_gateway_pins(), pins);
+        assert!(is_revocation_noticed(&mut fleet), "outage_ms {outage_ms}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug forged-notices-end-trust")]
 fn host_that_answers_the_first_hellos_of_a_robot_cannot_withdraw_a_lease() {
     let mut fleet = Fleet::boot(1);

@@ -12,6 +12,7 @@ mod admission;
 mod alignment;
 mod arrivals;
 mod clones;
+mod copies;
 mod directory;
 mod introductions;
 mod links;
@@ -45,6 +46,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::AccessPointTable;
+use self::copies::CopyRequester;
 use self::directory::{DirectoryLock, SessionDirectory};
 use self::introductions::PathGrid;
 use self::outages::OutageEstimator;
@@ -70,6 +72,7 @@ pub(crate) struct SessionTable {
     pub(crate) limited_time: Mutex<qlease_core::status::LimitedTimeTotals>,
     directory: DirectoryLock,
     paths: PathGrid,
+    copies: CopyRequester,
     access_points: AccessPointTable,
     outages: OutageEstimator,
     recovery: RecoveryPush,
@@ -87,6 +90,7 @@ impl SessionTable {
             limited_time: Mutex::default(),
             directory: DirectoryLock::default(),
             paths: PathGrid::default(),
+            copies: CopyRequester::default(),
             access_points: AccessPointTable::default(),
             outages: OutageEstimator::default(),
             recovery: RecoveryPush::default(),

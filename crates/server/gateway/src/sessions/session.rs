@@ -16,6 +16,7 @@ use super::admission::RobotAdmission;
 use super::alignment::SendTimeFilter;
 use super::arrivals::SendLog;
 use super::clones::CloneDetector;
+use super::copies::COPY_REQUEST_INTERVAL;
 use super::introductions::Path;
 use super::mailbox::{Mailbox, PendingReply};
 use super::positions::UnmatchedDetections;
@@ -125,6 +126,7 @@ pub(super) struct Session {
     pub(super) last_sync_time: MonotonicTime,
     /// Until when the robot's outages do not count again.
     pub(super) next_outage_time: MonotonicTime,
+    pub(super) next_copy_request_time: MonotonicTime,
     pub(super) path: Option<Path>,
     /// The path with which the robot last lost its grant. Only operators see it.
     pub(super) removed_path: Option<Path>,
@@ -167,6 +169,7 @@ impl Session {
             queued_deadline: MonotonicTime::MAX,
             last_sync_time: MonotonicTime::ZERO,
             next_outage_time: MonotonicTime::ZERO,
+            next_copy_request_time: now + COPY_REQUEST_INTERVAL,
             path: None,
             removed_path: None,
             unmatched: UnmatchedDetections::default(),

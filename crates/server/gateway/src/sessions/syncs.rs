@@ -128,6 +128,12 @@ impl SessionTable {
             last_items: Vec::from_iter(lease_answer),
             ..PendingReply::default()
         };
+        if sync.kind == SyncKind::Extra
+            && sender.removal_version.is_none()
+            && self.copies.try_request_copies(now, &mut session)
+        {
+            reply.last_items.push(DeliveryItem::CopyRequest);
+        }
         let schedule = Schedule {
             radio,
             ..Schedule::default()
@@ -212,6 +218,7 @@ impl SessionTable {
         if let Some(pose) = &set.pose {
             let path = Path::new(sender.0, &pose.pose.decode(), now - pose.get_send_delay());
             self.paths.replace_path(&mut session.path, Some(path));
+            self.copies.record_pose(now);
         }
         let receipts: SmallVec<[_; 32]> = MutexGuard::unlocked(session, || {
             let receipts = set.proofs.iter().map(|item| {

@@ -330,6 +330,7 @@ fn describe_item(item: &DeliveryItem) -> Option<String> {
             part.site_version,
             Vec::from_iter(part.changes.iter().map(|change| change.get_index().0))
         ),
+        DeliveryItem::CopyRequest => "CopyRequest".into(),
         DeliveryItem::Summary(_) => "Summary".into(),
         DeliveryItem::Refusal(refusal) => format!("{:?}", refusal.reason),
         DeliveryItem::ChainValues {
