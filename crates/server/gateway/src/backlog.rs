@@ -21,6 +21,8 @@ use crate::AddressPair;
 const QUEUE_SIZE_MAX: usize = 8 << 20;
 /// A datagram that has waited longer is late. Robots repeat requests from 75 ms on.
 const LATE_DELAY: Duration = Duration::from_millis(50);
+/// Only a longer wait begins or prolongs an overload. The robots that resume their extra syncs cause shorter ones.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
 /// An overload begins when datagrams have been late for this long, which a burst or a pause rarely causes.
 const OVERLOAD_ONSET_DELAY: Duration = Duration::from_millis(250);
 /// It ends when none has been late for this long: the advice has then ended at all robots.
@@ -202,8 +204,9 @@ impl Backlog {
             self.late_since = None;
             return false;
         }
-        if *self.late_since.get_or_insert(now) + OVERLOAD_ONSET_DELAY <= now
-            || now < self.overloaded_until
+        let is_lasting = *self.late_since.get_or_insert(now) + OVERLOAD_ONSET_DELAY <= now;
+        if (is_lasting || now < self.overloaded_until)
+            && delays.iter().any(|&delay| delay > OVERLOAD_DELAY)
         {
             self.overloaded_until = now + OVERLOAD_END_DELAY;
         }

@@ -100,6 +100,7 @@ fn only_a_lasting_backlog_sheds_extra_syncs_and_only_while_it_lasts() {
         (120, false, Shedding::Nothing),
         (400, true, Shedding::ExtraSyncs),
         (120, false, Shedding::Precautions),
+        (120, true, Shedding::Precautions),
         (60, true, Shedding::ExtraSyncs),
         (1600, false, Shedding::Nothing),
     ]
