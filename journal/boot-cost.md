@@ -62,3 +62,23 @@ Agents also write the table every 60 ms for each grant instead of every 600 s. T
 | Stored session keys | They save 0.7 ms, but would make [one forged first contact](bugs/forged-notices-end-trust.md) last for ever. |
 | Pacing time certificates at the gateway | The wait counts against the robot's time bound, and the hellos alone fill the queue. |
 | A random delay for every start | It slows a single robot's restart for nothing. |
+
+## Restarts among short contacts
+
+`many-conditions` fell from 35 to 49% limited to 3 to 8%, and **still misses 0.25 and 1%**. Seeds 1 to 5, when steady:
+
+| Variant | Limited, % | Airtime, µs |
+|---|--:|--:|
+| As it is | 3.5 to 6.6 | 1,940 to 2,000 |
+| Without the restarts | 0.04 to 0.07 | 1,070 to 1,130 |
+| Without loss and roaming gaps | 0.6 to 1.9 | 1,660 to 1,690 |
+| With notice, contacts and changes as in `rolling-restart` | 0.03 to 0.26 | 1,170 to 1,310 |
+| Requests back off after 4 timeouts instead of 28 | 3.1 to 4.2 | 1,750 to 1,830 |
+| Starts spread over 3 s | 5.8 to 6.5 | 1,880 to 2,020 |
+| Backoff from the first timeout, and starts over 2 s | 1.0 to 3.0 | 1,630 to 1,710 |
+
+I had blamed the retransmissions to absent peers, but they are a tenth of the airtime. The starts do not fit. A robot learns of its contacts only when it starts,
+so for two seconds it has no notice. A start then takes about 8 ms: 4.7 up to the lease, and the rest for proofs. For 64 robots that is 510 ms, and a quarter of their
+channel has 500 ms between two batches. With 4.7 ms alone, the starts and the syncs of 80 robots would take 95% of it.
+
+No variant was kept. Backoff from the first timeout gives up the repairs that a roaming gap needs, and a longer spread only moves the delay to the restarted robots.

@@ -43,7 +43,9 @@ The same with ten neighbours, admission and blocks 90 ms apart:
 | Unannounced, on two access points | 1 | 954; 1,290 | 0; 0 | 113; 243 |
 | Unannounced | 1 | Shed | **86; 96** | Missing |
 
-Unannounced contacts take five more frames a second, which do not fit 1,000 robots on one channel with or without certificates. In the incident, 89% of
+Unannounced contacts take five more frames a second, which do not fit 1,000 robots on one channel with or without certificates: 565 µs beside 330
+for the syncs, and up to 120 for the multicast. Holding requests for 200 ms would fit, but by arithmetic leaves 0.7% degraded, against a target of 0.1.
+Introductions do not fit either, because poses take 1,240 µs: with `motion`, 87 to 89% were degraded on seeds 1 to 3. In the incident, 89% of
 the updates had no signature, and 8% one.
 
 One announced run, whose robots booted over 60 s instead of 15, filled the channel late in the incident. A queue delays the multicast, and

@@ -58,6 +58,16 @@ One short sample had made the next eight contacts request at once. Asking for a 
 **An unannounced contact cannot be much faster.** Whichever robot senses the other first waits for four radio hops, of 4 ms on average. At 1.25 such contacts
 a second, that is 2.0% of the time. The 2 ms iterations of these runs add about 0.6, and lost frames and roaming gaps about 0.4.
 
+| `unannounced`, seed 2 | Limited when steady, % |
+|---|--:|
+| As it is | 4.16 |
+| Without loss and roaming gaps | 3.63 |
+| On the whole channel | 3.59 |
+| With the simulator's default iteration of 0.5 ms (2.96 to 3.06 on seeds 101 to 105) | 3.00 |
+| With iterations of 0.1 ms, no loss and the whole channel | 2.07 |
+
+A simulated robot reads its socket once in an iteration, where an agent wakes at once. The case keeps its 2 ms, and so misses 3.1%.
+
 ## Fewer confirmations, and smaller formats
 
 | Change, on seeds 1 and 2 | Steady | Incident |

@@ -52,3 +52,17 @@ The incident at 12 Mbit/s disagreed in two runs of two, with the emulator harder
 The first run at 24 Mbit/s used 11.4 Mbit/s against the emulator's 6.2. Its contacts began gradually after the boot,
 as in the first two rows, while simulated robots boot among their neighbours. Making the workloads equal removed the
 difference, so the boot still affects a fleet's traffic 10 s later.
+
+### With syncs
+
+`benchmarks/run real-agents` runs 200 agents, and fails if frames or bytes differ by more than 10%. Each row is one run, on five cores of a busy machine.
+
+| Mbit/s | Frames a robot-second, kernel | Emulator | Bytes, kernel | Emulator |
+|--:|--:|--:|--:|--:|
+| 50 | 7.60, 7.79 | 7.93, 7.92 | 2,175, 2,198 | 2,347, 2,426 |
+| 25, the default | 7.87, 7.57 | 8.12, 7.99 | 3,131, 2,392 | 2,959, 2,502 |
+
+The comparison found [lookups that only real agents sent](cheaper-proofs.md). The second row is from after their removal.
+
+**In overload the two disagree.** At 12 Mbit/s, the key exchanges after the boot fill the channel on both sides, and the frame rates were 16 and 8.
+`tbf` is one queue for both directions, where the emulator has one for each station. I did not confirm that this is the cause.
