@@ -176,3 +176,34 @@ def test_resend_finishes_a_move_whose_client_and_source_were_killed(cells: Cells
     cells.run_qlease("decision resend")
     assert get_statuses(cells) == ["departed", "revoked"]
     assert "No decision is pending" in cells.run_qlease("decision resend --moves").stdout
+
+
+def test_move_keeps_the_terms_and_survives_pruning(cells: Cells) -> None:
+    def prune_cells(name: str) -> None:
+        cells.run_qlease(f"audit export --out {name}-{{cell}}.archive")
+        cells.submit_change(f"audit prune --archive {name}-{{cell}}.archive")
+
+    def read_terms() -> list[tuple[str, bool]]:
+        robots = cells.read_json("robot list")
+        return [(robot["until"], robot.get("proxied", False)) for robot in robots]
+
+    north = cells["north"]
+    (agent,) = north.start_agents("amr-1")
+    agent.stop_process()
+    north.import_robots(["amr-2"])
+    cells.submit_change("robot set-end amr-1 amr-2 --until 90d")
+    cells.submit_change("robot set-proxied amr-2")
+    expected = read_terms()
+    assert all(end for end, _ in expected) and [mark for _, mark in expected] == [False, True]
+    move = cells.start_change("robot move amr-1 amr-2 --to-site south --to-zone dock")
+    wait_until(lambda: get_statuses(cells)[0] == "departed", "the departure")
+    move.kill_process()
+    prune_cells("first")
+    cells.run_qlease("decision resend")
+    assert get_statuses(cells) == ["departed", "active"] and read_terms() == expected
+    prune_cells("second")
+    for server in *cells["south"].replicas, *cells["south"].gateways:
+        server.kill_process()
+        server.start_process()
+    agent.start_process()
+    agent.wait_for_site("south")
