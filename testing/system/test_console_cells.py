@@ -360,3 +360,24 @@ def test_console_finishes_a_move_whose_client_was_killed(sandbox: Sandbox) -> No
     cells["north"].restore_wan()
     wait_until(lambda: cells["south"].get_robot_statuses()["n-1"] == "active", "n-1 arrives", 90)
     wait_until(lambda: not read_api(console, "/overview")["unfinished_moves"], "the alert ends")
+
+
+def test_console_saves_a_selector_whose_only_cell_is_cut(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    console = Console(cells)
+    cells["south"].cut_wan()
+    wait_for_silent_cells(console, "south")
+    for selector in {"site": "south"}, {"search": "x-1"}:
+        status, operation = submit_preview(console, preview_change(console, **selector))
+        assert (status, list_missing_cells(operation["report"])) == (409, [("south", True)])
+    cells["south"].restore_wan()
+    wait_until(lambda: list_revoked_ids(cells) == ["s-1", "s-2", "s-3"], "the site is revoked")
+
+    def has_only_mismatch_alert() -> bool:
+        alerts = read_api(console, "/overview")["pending_errors"]
+        return len(alerts) == 1 and "x-1" in alerts[0] and "not answer" not in alerts[0]
+
+    wait_until(has_only_mismatch_alert, "the selector without a robot stays visible")
+    (saved,) = (entry for entry in cells.read_json("decision pending") if "selector" in entry)
+    cells.run_qlease("decision discard", saved["digest"])
+    wait_until(lambda: not read_api(console, "/overview")["pending_errors"], "the alert ends")

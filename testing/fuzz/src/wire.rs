@@ -109,9 +109,16 @@ pub(crate) fn create_frame_samples() -> Vec<Vec<u8>> {
             subject_reports: vec![(RobotIdHash(1), vec![range])],
         })),
     ];
+    let removal = serde_json::json!({
+        "cluster_id": "00".repeat(16), "created_at": qlease_core::WallTime::ZERO, "reason": "test",
+        "operation": { "action": "remove_zones", "zones": ["dock"] },
+        "selector": { "site": "north", "labels": { "firmware": "2.1" } },
+        "known_sequence": 7, "other_cell_ids": ["amr-1"], "has_other_matches": true,
+    });
     list_recorded_messages()
         .filter(|message| check_frame(message))
         .chain(exposure_frames)
+        .chain([removal.to_string().into_bytes()])
         .collect()
 }
 

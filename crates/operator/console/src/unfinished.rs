@@ -13,6 +13,8 @@ use qlease_registry::RobotStatus;
 use crate::cell::Cell;
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// For a removal that its cell has refused. Each attempt can read all robots.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Ends an attempt on a silent cell, so that the next starts within seconds of its return.
 const READ_TIMEOUT: Duration = Duration::from_secs(4);
 /// For how long a move is left to its own client, which needs about 5 s.
@@ -21,10 +23,12 @@ const MOVE_DELAY: Duration = Duration::from_secs(10);
 /// Resolves the deferred removals of `cell` until the future is dropped. The console then sends them as it
 /// does any saved change.
 pub(crate) async fn resolve_deferred_removals(fleet: Fleet, cell: Arc<Cell>) -> Infallible {
+    let mut failures = BTreeMap::<_, (Instant, String)>::new();
     loop {
+        failures.retain(|_, (time, _)| time.elapsed() < RETRY_INTERVAL);
         let loader = fleet.clone();
         let removals = tokio::task::spawn_blocking(move || loader.load_deferred_removals());
-        let (mut alerts, mut is_silent) = (Vec::new(), None);
+        let (mut alerts, mut is_silent) = (Vec::new(), false);
         for result in removals.await.expect("loading does not panic") {
             // The first cell's task reports what belongs to no cell.
             let cluster_id = result.as_ref().ok().map(|removal| removal.cluster_id);
@@ -39,20 +43,20 @@ pub(crate) async fn resolve_deferred_removals(fleet: Fleet, cell: Arc<Cell>) -> 
                     continue;
                 }
             };
-            if is_silent.is_none() {
-                is_silent = Some(
-                    cell.client
-                        .with_timeout(READ_TIMEOUT)
-                        .get_log_head()
-                        .await
-                        .is_err_and(|error| error.lacks_quorum()),
-                );
-            }
-            let cause = match is_silent {
-                Some(true) => "the cell does not answer".into(),
-                _ => match fleet.resolve_deferred_removal(&removal).await {
+            let digest = removal.compute_digest();
+            let cause = match failures.get(&digest) {
+                Some((_, cause)) => cause.clone(),
+                None if is_silent || is_cell_silent(&cell).await => {
+                    is_silent = true;
+                    "the cell does not answer".into()
+                }
+                None => match fleet.resolve_deferred_removal(&removal).await {
                     Ok(_) => continue,
-                    Err(error) => error.to_string(),
+                    Err(error) if error.is_pending() => error.to_string(),
+                    Err(error) => {
+                        failures.insert(digest, (Instant::now(), error.to_string()));
+                        error.to_string()
+                    }
                 },
             };
             alerts.push(add_cell_prefix(
@@ -63,6 +67,11 @@ pub(crate) async fn resolve_deferred_removals(fleet: Fleet, cell: Arc<Cell>) -> 
         cell.removal_alerts.send_replace(alerts);
         tokio::time::sleep(SCAN_INTERVAL).await;
     }
+}
+
+async fn is_cell_silent(cell: &Cell) -> bool {
+    let result = cell.client.with_timeout(READ_TIMEOUT).get_log_head().await;
+    result.is_err_and(|error| error.lacks_quorum())
 }
 
 /// Finishes the moves into `cell` that have stalled, until the future is dropped. It only reports them if
