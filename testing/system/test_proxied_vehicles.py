@@ -314,3 +314,18 @@ def test_vehicle_with_a_robot_of_its_own_gets_no_second_identity(site: Cluster) 
     retired.paused_at_s = None
     retired.queue_message("state", retired.create_state())
     assert_holds(lambda: retired.paused_at_s is None, "the successor is not paused", 2)
+
+
+def test_ended_grant_limits_a_vehicle_but_does_not_pause_it(site: Cluster) -> None:
+    warehouse, vehicle = ProxiedSite(site, ["17"]), MockVehicle(site.sandbox, "17", "2.1.0", 0)
+    warehouse.start_proxy()
+    warehouse.admit_vehicles(vehicle)
+    site.submit_change("robot set-end acme.17 --until 5s")
+    warehouse.wait_for_reason("17", "grant_ended")
+    wait_until(lambda: not warehouse.is_trusted(vehicle), "the trust ends")
+    assert_holds(
+        lambda: vehicle.paused_at_s is None and not warehouse.is_trusted(vehicle), "it lasts", 2
+    )
+    site.submit_change("robot set-end acme.17 --until never")
+    warehouse.wait_for_reason("17", None)
+    wait_until(lambda: warehouse.is_trusted(vehicle), "the vehicle is trusted again")

@@ -42,6 +42,7 @@ fn policy_and_map_reach_leases_and_bad_input_changes_nothing() {
         "separation_m": 0.7,
         "conservative_speed_m_s": null,
         "pose_period_ms": null,
+        "enforce": false,
         "floors": { "ground": ["hall", "ramp"], "upper": ["ramp"] },
     });
     assert_eq!(cluster.run_for_json("site show north"), expected);

@@ -139,7 +139,7 @@ impl Clients {
             Request::GetSubscriptions => Some(Response::Subscriptions(
                 scope.gateways.list_subscriptions(limits),
             )),
-            Request::GetStatePage { .. } | Request::GetRefusals { .. }
+            Request::GetStatePage { .. } | Request::GetRefusals { .. } | Request::ReportBackup
                 if limits.is_some_and(|limits| limits.read_sites.is_some()) =>
             {
                 Some(Response::Rejected(Rejection::OutsideSites))
