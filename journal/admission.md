@@ -60,7 +60,7 @@ Shedding far proofs was not measured by itself. By arithmetic it saves about 25 
 | A starting robot has no report of losses, so it fell silent after about 13 frames. A burst of 25 frames then lasted 8 to 16 s. | It falls silent only after 32 requests. | `roaming` missed its limits on 5 of 10 seeds. | 0 of 10 |
 | A robot kept the round trips of a gateway whose echo it had found to be false. | It discards them if the echo is 600 ms too old. | Over 0.1% degraded on 2 of seeds 13 to 60, and on seed 1 | On 1 of those, and not on seed 1 |
 
-The last change is within the noise, so the test with false echoes stays marginal. Discarding at any excess also hit correct gateways behind a queue,
+The last change was within the noise, and is removed: the worst of seeds 1 to 20 has 0.03% without it, and 0.04% with it. Discarding at any excess also hit correct gateways behind a queue,
 and one cold boot in 27 was then degraded for 7.9%. A robot also keeps
 its samples while it sheds, and those of its only gateway. That has no measured gain.
 
@@ -84,11 +84,20 @@ Each row adds to the ones above, on seeds 1 to 3. *Narrow* is the time with a le
 A random backoff left the channel half idle, and then admitted robots back to back. They kept renewing together, and the gaps between their groups
 looked like the end of the overload. Scheduled renewals have uniform phases.
 
+| Further change | Figure | Before | After |
+|---|---|---|---|
+| A report counts only from 50 ms of unexplained delay. Less was the certificate's own airtime, and kept a free channel from looking idle for 2 s. | Seeds of ten that miss the recovery within 3 s | 1 to 2 | 0 |
+| That allows a probe after 500 ms of idleness instead of 200. The end of the overload repeats a lost push. | 5% with 160 robots, worst incident of ten seeds | 6.2% | 1.9% |
+| A robot polls its primary when only the backup reports a pending revocation | Distrust p99 in `incident`, worst of ten seeds | 438 ms | 199 ms |
+| The short timeout applies to a gateway that left a request unanswered, whatever its misses. Peers' requests had given the live gateway more misses than the dead one. | Leases that lapse after a gateway's death | 1 of 3 seeds | 0 of 5 |
+| A gateway checks six times, not once, whether the holders of a notice have left the other gateway | Distrust p99 with withheld notices, seed 2 | 1,106 ms | 684 ms |
+
 | Attempt | Result |
 |---|---|
+| Doubling the timeout of an overdue refresh at once where losses last, and not pushing a 2 s old proof again | `early-contacts` had up to 0.05% degraded time on one seed in five, against 0.01. Both are undone. |
 | The whole advice in every push | A backup gateway's stale level ended the shedding. Pushes now have only the delay. |
 | Keeping the last report for every sync | Reports from seconds before held the advised delay at 490 ms. |
-| Probing after 500 ms of idleness instead of 200 | 0.4 to 1.8% limited from 3 s after the overload, against 0.1 |
+| Probing after 500 ms of idleness, while small reports still counted | 0.4 to 1.8% limited from 3 s after the overload, against 0.1 |
 
 ## Left to do
 

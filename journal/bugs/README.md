@@ -4,26 +4,24 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (5)
+## Open (4)
 
-- [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (8)
+## Partly fixed (7)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
-- [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (397)
+## Fixed (399)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -44,6 +42,7 @@ mechanism or the release that had it is gone.
 - [`backup create` reports an unknown outcome although it changes nothing](backup-reports-unknown-outcome.md)
 - [The printed end of a backup is its last author's clock](backup-time-hides-later-revocation.md)
 - [A backward step of over 2 s revives earlier leases](backward-step-revives-leases.md)
+- [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
 - [A benchmark could hide a violation (T6)](benchmark-repeats-run-with-violation.md)
 - [`--block-unknown` blocks the words of titles and notes, and later notes then revoke robots](block-unknown-blocks-note-words.md)
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
@@ -355,6 +354,7 @@ mechanism or the release that had it is gone.
 - [Two clusters that share an operator key erased each other's newest trust bundle](second-cluster-erases-newest-bundle.md)
 - [A second port of one gateway ends the trust between all robots](second-gateway-port-ends-peer-trust.md)
 - [After a gateway's restart, a robot that missed a key rotation can wait 10 s for its lease](second-returning-robot-waits.md)
+- [Session probes slow robots after their only gateway restarts](session-probes-delay-restart.md)
 - [A backward step of all clocks ended trust between robots for good](shared-clock-step-ends-peer-trust.md)
 - [After a shared clock step, a gateway throttles its feeds on an idle uplink](shared-clock-step-throttles-feeds.md)
 - [A restarted gateway loads another gateway's contact file](shared-directory-hides-contacts.md)

@@ -1,6 +1,6 @@
 # A backward step of all replicas' clocks slows robots for three times its length
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** robots return to normal speed by themselves once leases arrive (LG9). [The earlier fix](corrected-replica-clocks-slow-robots.md)
   was meant to slow robots with correct clocks only for the step plus a few seconds.
@@ -13,5 +13,6 @@
   2. `detect_backward_step` derives `pre_step_expiry` from the upper bound at that moment, which has advanced by the step in the meantime.
   3. The measurement lowers each robot's proof times by the step. `handle_proof` in `peer/receive.rs` refuses them until they exceed
      `mailbox.proof_time`, which the robots raised on their old bounds until the measurement.
-- **Fix:** Not attempted.
+- **Fix:** The second wait [is gone](corrected-replica-clocks-slow-robots.md). A held proof that is later than the upper bound no longer blocks newer ones.
+  The first wait remains: P3 needs the leases from before the step to expire.
 - **Test:** `testing/system/test_clock_steps.py`

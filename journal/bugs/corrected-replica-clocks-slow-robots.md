@@ -1,6 +1,6 @@
 # Robots stay slow for minutes after all replicas' clocks step back
 
-- **Status:** fixed for robots whose wall clock is right
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** robots return to normal speed by themselves once leases arrive (LG9), and R7 allows for a backward step such as a leap second.
   The shared error is outside the clock assumption, but the slowdown begins only when all clocks are right again.
@@ -23,12 +23,8 @@
 - **Safety:** the fix only schedules a measurement, and only when every earlier lease has expired on the corrected clocks too. Measuring at once would
   make those leases valid again after a step of over 2 s, which is all that the replicas wait for (R7).
 - **Rejected:** a trigger on issue times alone. A congested uplink also delivers old leases, and a whole site would then fetch time certificates at once.
-- **Remains:** P3 needs a slowdown for the step, a lease duration and a few renewals, but it lasts [three times the step](backward-step-triples-slowdown.md).
-  Robots wait for their periodic measurement, as before,
-  after a step of under 300 ms, or if their own wall clocks were not corrected.
-- **Cost:** one more measurement per robot after such a step.
-- **Test:** `testing/system/test_clock_steps.py` has the first case.
-  `r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired` in `renewal/clock.rs` has steps of 0.4 to 20 s.
-  `testing/system/test_clock_steps.py` shows the remainder with wrong robot clocks, and is expected to fail.
-  So is `robot_that_restarts_after_a_small_backward_step_trusts_its_peer` in `tests/renewal/clock_steps.rs`, for a step of 280 ms:
-  the peer's proofs are 158 ms above the restarted robot's upper bound.
+- **Second fix:** That left wrong wall clocks, steps under 300 ms and [a tripled wait](backward-step-triples-slowdown.md). Replicas have since stopped signing
+  [a time that revives a lease](backward-step-revives-leases.md), so the robot's own wait is gone. If its leases stay 100 ms behind its lower bound for 2 s,
+  it lowers that bound, which is always safe. From 250 ms it also measures. A wall clock that supports the bound prevents both, as with stale leases.
+- **Cost:** one more measurement per robot after a step. A robot with a slow wall clock also measures after 2 s of stale leases, with the usual backoff.
+- **Test:** `testing/system/test_clock_steps.py`, `tests/renewal/clock_steps.rs` and the unit tests of `renewal/clock.rs`.

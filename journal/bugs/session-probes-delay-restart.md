@@ -1,6 +1,6 @@
 # Session probes slow robots after their only gateway restarts
 
-- **Status:** partly fixed up to a round trip of 40 ms, and open above it
+- **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** Every admitted robot stays trusted by its neighbours (B9).
 - **Symptom:** Eight agents reached one gateway through a proxy with a round trip of 40 ms. Ten of 13 restarts slowed a robot, for up to 0.24 s.
@@ -11,7 +11,8 @@
   session closes, the outstanding proof requests are due at once, and leave when the next one opens. The timer that closes a session now also
   updates the open gateways. Behind the proxy, which adds a few ms, 2 of 13 restarts then slowed a real agent, for up to 0.07 s. Before,
   10 of 13 did, for up to 0.42 s. With a gateway and half of the agents of 0.3.0, it was 2 of 13, for 0.02 s.
-- **Still open:** A rejection, a hello and a poll take three round trips at both robots of a pair, and the proofs have no such margin.
+- **Second fix:** The handshake's three round trips were the wrong guess for what remained. The proofs of the sync that the restarted gateway rejected
+  waited for the next period. A robot now sends them as soon as the session is open. No round trip up to 100 ms then ends trust; before, 60 ms gave 282 ms and 100 gave 1,118.
   This is the longest time in ms during which any of eight robots distrusted a neighbour, over 40 restarts in virtual time:
 
   | Round trip, ms | 32 | 40 | 48 | 60 | 80 |
@@ -26,4 +27,4 @@
 - **Rejected,** by analysis: using a new session while the old one is probed. A forged welcome would divert the robot's proofs for a round
   trip, and set its sequence number.
 - **Cost:** On a slow radio, a shorter burst of loss now lets forged replies close a session: 20 ms covers all three probes.
-- **Test:** `crates/robot/robot/tests/renewal/gateway_restart.rs`. The case of 40 ms passes, and that of 100 ms is expected to fail. With the timers of 0.5.0, which the table predates, 60 ms is marginal: 0 to 2 ms of distrust.
+- **Test:** `crates/robot/robot/tests/renewal/gateway_restart.rs`

@@ -2,7 +2,6 @@
 
 import json
 import time
-from contextlib import nullcontext
 
 import pytest
 
@@ -12,7 +11,6 @@ from .harness import (
     OffsetClock,
     Sandbox,
     assert_holds,
-    expect_known_bug,
     limit_uplink,
     measure_limits,
     run_command,
@@ -51,16 +49,9 @@ def start_agents(
     return agents
 
 
-@pytest.mark.parametrize(
-    ("step_s", "robot_offset_s", "known_bug"),
-    [
-        (5, 0, None),
-        (15, 0, "backward-step-triples-slowdown"),
-        (5, -60, "corrected-replica-clocks-slow-robots"),
-    ],
-)
+@pytest.mark.parametrize(("step_s", "robot_offset_s"), [(5, 0), (15, 0), (5, -60)])
 def test_robots_regain_full_speed_after_correction(
-    sandbox: Sandbox, step_s: int, robot_offset_s: int, known_bug: str | None
+    sandbox: Sandbox, step_s: int, robot_offset_s: int
 ) -> None:
     clock = OffsetClock(sandbox, step_s)
     cluster = start_site(sandbox, clock)
@@ -68,8 +59,7 @@ def test_robots_regain_full_speed_after_correction(
     clock.set_offset(0)
     time.sleep(LEASE_DURATION_S)
     cluster.start_replicas()
-    with expect_known_bug(known_bug) if known_bug else nullcontext():
-        wait_until(lambda: not measure_limits(agents, 1)[0], "all robots have full speed", 25)
+    wait_until(lambda: not measure_limits(agents, 1)[0], "all robots have full speed", 25)
 
 
 def test_robot_starts_after_long_step_only_with_new_keys(sandbox: Sandbox) -> None:

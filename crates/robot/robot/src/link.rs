@@ -181,14 +181,15 @@ impl LinkSession {
         self.pin_time.is_some()
     }
 
-    /// Opens the session if the robot needs `welcome` and `tag` is valid. `derive_key` decapsulates its key.
+    /// Opens the session if the robot needs `welcome` and `tag` is valid, and returns whether it did.
+    /// `derive_key` decapsulates its key.
     pub(crate) fn handle_welcome(
         &mut self,
         now: MonotonicTime,
         welcome: &Welcome,
         tag: &SessionTag,
         derive_key: impl FnOnce() -> SessionKey,
-    ) {
+    ) -> bool {
         let is_in_doubt =
             self.needs_hello() || self.has_unpinned_key() || self.pending_close.is_some();
         let has_tag = |key: &SessionKey| is_in_doubt && key.verify_welcome(welcome, tag);
@@ -206,12 +207,13 @@ impl LinkSession {
             }
             self.key = Some(Box::new(key));
         } else {
-            return;
+            return false;
         }
         (self.is_confirmed, self.is_doubted, self.pending_close) = (false, false, None);
         self.last_sequence = welcome.last_sequence.max(self.last_sent_sequence);
         (self.unconfirmed_poll_count, self.due_time) = (0, now);
         self.unanswered_request_count = 0;
+        true
     }
 
     /// Returns whether the backoff allows a hello beside the checks of an open session, and counts it.

@@ -28,8 +28,8 @@ pub(crate) struct RetryPolicy {
     elapsed_factor: f32,
     /// The multiple of the advised queueing delay that the first interval gains. Each retry adds four times that.
     pub(crate) queue_growth_factor: f32,
-    /// The timeouts of a request to a peer after which each further one doubles the duration.
-    pub(crate) peer_timeout_count: u32,
+    /// After [`PEER_TIMEOUT_COUNT`] timeouts, that of a request to a peer doubles once in this many.
+    pub(crate) peer_doubling_interval: u32,
 }
 
 impl RetryPolicy {
@@ -114,6 +114,8 @@ pub(crate) const REQUEST_TIMEOUT: AdaptiveTimer = AdaptiveTimer {
     minimum: Duration::from_millis(35),
     maximum: Duration::from_secs(1),
 };
+/// After this many timeouts, the peer is more probably out of reach than a frame lost.
+pub(crate) const PEER_TIMEOUT_COUNT: u32 = 4;
 /// A request waits for spacings only up to this time, so that another gateway can answer within 500 ms.
 pub(crate) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(200);
 /// After a pause, exchanges whose spacings add up to this start together.
@@ -136,7 +138,7 @@ pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [Duration::from_millis(100), Duration::from_millis(80)],
     elapsed_factor: 0.75,
     queue_growth_factor: 1.5,
-    peer_timeout_count: 4,
+    peer_doubling_interval: 1,
 };
 /// It exceeds the jitter of a healthy radio.
 pub(crate) const FIRST_RETRY_DELAY_MIN: Duration = Duration::from_millis(30);
@@ -145,7 +147,7 @@ pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [FIRST_RETRY_DELAY_MIN, Duration::from_millis(12)],
     elapsed_factor: 0.125,
     queue_growth_factor: 0.0,
-    peer_timeout_count: 28,
+    peer_doubling_interval: 3,
 };
 /// It exceeds a round trip through full access point queues.
 pub(crate) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(600);

@@ -519,7 +519,7 @@ impl RenewalClient {
         let grant_version = lease.membership.grant.version;
         let issue_time = certificate.get_issue_time();
         self.clock.record_signed_time(now.monotonic, issue_time);
-        self.clock.detect_backward_step(now, issue_time);
+        self.clock.follow_backward_step(now, issue_time);
         // R4: the deadline is fixed here, once, on the monotonic clock.
         let latest_now = self.clock.compute_latest_time(now);
         let valid_until =

@@ -19,10 +19,10 @@ use crate::policy::{
     AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, BASE_ROUND_TRIP_GROWTH, COPY_PERIOD_COUNTS,
     DENSE_RETRIES, EXCHANGE_BURST_DURATION, FAILOVER_TIMEOUT, FIRST_RETRY_DELAY_MIN,
     IDLE_ROUND_TRIP_MAX, MISS_COUNT_EXCESS_MAX, MISS_DECAY_PER_ANSWER, MISS_DECAY_PER_PERIOD,
-    OUTAGE_REQUEST_COUNT, PROBATION_REPLY_COUNT, RECENT_MISS_COUNT, REPEATED_LOSS_COUNT,
-    REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX, ROUND_TRIP_SMOOTHING, RetryPolicy,
-    SESSION_CHECK_TIMEOUT, SILENCE_DELAY_INITIAL, SILENCE_DURATION, SPARSE_RETRIES,
-    SUSPECTED_MISS_COUNT, SYNC_SPACING,
+    OUTAGE_REQUEST_COUNT, PEER_TIMEOUT_COUNT, PROBATION_REPLY_COUNT, RECENT_MISS_COUNT,
+    REPEATED_LOSS_COUNT, REPLY_TIMEOUT_MAX, REQUEST_TIMEOUT, ROUND_TRIP_RATIO_MAX,
+    ROUND_TRIP_SMOOTHING, RetryPolicy, SESSION_CHECK_TIMEOUT, SILENCE_DELAY_INITIAL,
+    SILENCE_DURATION, SPARSE_RETRIES, SUSPECTED_MISS_COUNT, SYNC_SPACING,
 };
 
 pub(crate) type GatewayIndexes = SmallVec<[usize; 2]>;
@@ -287,13 +287,6 @@ impl TrafficControl {
         }
     }
 
-    /// Forgets the samples of `gateway`, whose echoes are false.
-    pub(crate) fn discard_round_trips(&mut self, gateway: usize) {
-        let estimate = &mut self.estimates[gateway];
-        (estimate.round_trip, estimate.base_round_trip) = (None, None);
-        estimate.queue_delay = Duration::ZERO;
-    }
-
     /// Records a request that every gateway answers.
     pub(crate) fn record_request(&mut self, now: MonotonicTime) {
         self.unanswered_since.get_or_insert(now);
@@ -343,15 +336,29 @@ impl TrafficControl {
 
     /// Returns the timeout of a request to a peer through `gateway`, after `timeout_count` timeouts.
     pub(crate) fn compute_request_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
-        let doubling_count =
-            timeout_count.saturating_sub(self.get_retry_policy().peer_timeout_count);
+        let doubling_count = timeout_count.saturating_sub(PEER_TIMEOUT_COUNT)
+            / self.get_retry_policy().peer_doubling_interval;
+        self.compute_peer_timeout(gateway, timeout_count == 0, doubling_count)
+    }
+
+    /// The same for a request that is large or probably futile, so that each timeout doubles the duration.
+    pub(crate) fn compute_backoff_timeout(&self, gateway: usize, timeout_count: u32) -> Duration {
+        self.compute_peer_timeout(gateway, false, timeout_count)
+    }
+
+    fn compute_peer_timeout(
+        &self,
+        gateway: usize,
+        is_first: bool,
+        doubling_count: u32,
+    ) -> Duration {
         let timeout =
             REQUEST_TIMEOUT.compute_duration(self.get_round_trip(gateway), doubling_count);
         // An answer can also wait for the spacings, which matters behind a queue and before a miss is
         // counted. The fastest gateway sets that allowance, so that a slow one cannot raise it.
-        let spacing_count = match timeout_count {
-            0 => 2,
-            _ => self.has_queue(gateway).into(),
+        let spacing_count = match is_first {
+            true => 2,
+            false => self.has_queue(gateway).into(),
         };
         let spacings = self
             .iter_references(gateway)

@@ -153,7 +153,9 @@ impl PeerSet {
         mailbox
             .notice
             .take_if(|notice| !has_grant && notice.received_at < stamp.get_time());
-        if mailbox.notice.is_some() || stamp.get_time() <= mailbox.proof_time {
+        // A proof that is later than the upper bound precedes a backward step of the replicas' clocks.
+        if mailbox.notice.is_some() || (stamp.get_time()..=latest_now).contains(&mailbox.proof_time)
+        {
             return Err(PeerError::StaleProof);
         }
         let is_paired = key == AnswerKey::Paired || neighbour.adopt_candidate(cache, gateway);

@@ -15,6 +15,12 @@ const RATE_ERROR_DIVISOR: u32 = 2000;
 const RATE_GAIN_DIVISOR: u32 = 1000;
 /// Bounds that are further apart leave a key proof too little of its lifetime.
 const BOUND_DISTANCE_MAX: Duration = Duration::from_millis(800);
+/// A lease that is no further behind the lower bound shows no step that could postdate a key proof.
+const LAG_MIN: Duration = Duration::from_millis(100);
+/// It spans three syncs, or two renewals.
+const LAG_DURATION: Duration = Duration::from_secs(2);
+/// The pause after a measurement that has timed out, if the robot has a bound.
+const FAILURE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(8));
 /// Slew is counted in steps of at least this, so that reading errors do not accumulate.
 const SLEW_STEP_US_MIN: i64 = 1000;
 /// The longest delay before an imprecise measurement is first repeated. It doubles each time.
@@ -64,9 +70,9 @@ pub(crate) struct QuorumClock {
     bound: Option<UpperBound>,
     lower_bound: LowerBound,
     drift_allowance: Duration,
-    lease_duration: Duration,
-    /// While the replicas' clocks seem to have stepped back, the latest expiry of an earlier lease.
-    pre_step_expiry: Option<WallTime>,
+    /// Since when every lease has been behind the lower bound.
+    lagging_since: Option<MonotonicTime>,
+    failure_backoff: Backoff,
     refresh_interval: Duration,
     refresh_at: MonotonicTime,
     /// When the measurement is repeated if it proves imprecise.
@@ -105,8 +111,8 @@ impl QuorumClock {
                 earliest_time: WallTime::ZERO,
             },
             drift_allowance: timing.get_drift_allowance(),
-            lease_duration: timing.get_lease_duration(),
-            pre_step_expiry: None,
+            lagging_since: None,
+            failure_backoff: FAILURE_BACKOFF,
             refresh_interval,
             refresh_at: now,
             repeat_at: MonotonicTime::MAX,
@@ -167,8 +173,12 @@ impl QuorumClock {
     /// Notes that a measurement has timed out. In an overload the leases need its airtime, and the held
     /// bound costs them only 30 ms for each minute.
     pub(super) fn record_failure(&mut self, now: MonotonicTime, channel: &mut Channel) {
-        if self.has_bound() && channel.traffic.get_shedding() >= Shedding::ExtraSyncs {
-            self.refresh_at = now + REFRESH_ALIGNMENT + channel.sample_delay(REFRESH_ALIGNMENT);
+        if self.has_bound() {
+            let delay = match channel.traffic.get_shedding() >= Shedding::ExtraSyncs {
+                true => REFRESH_ALIGNMENT + channel.sample_delay(REFRESH_ALIGNMENT),
+                false => self.failure_backoff.record_failure(),
+            };
+            self.refresh_at = now + delay;
             self.repeat_at = self.repeat_at.max(self.refresh_at);
         }
     }
@@ -194,25 +204,23 @@ impl QuorumClock {
         }
     }
 
-    /// Brings the next measurement forward if the replicas' clocks have stepped back.
+    /// Lowers the lower bound if leases have stayed behind it, as after a backward step of the replicas'
+    /// clocks. That is always safe, and so is a measurement: replicas sign no time that revives a lease (R7).
     ///
-    /// A stale lease has a low `issue_time` too, so the wall clock must confirm the step. One within
-    /// its allowance is never that far below a correct lower bound.
-    pub(super) fn detect_backward_step(&mut self, now: ClockReading, issue_time: WallTime) {
-        let bounds = self.compute_bounds(now.monotonic).filter(|bounds| {
-            issue_time <= now.wall + self.drift_allowance
-                && issue_time.max(now.wall) + self.drift_allowance < bounds.earliest
-        });
-        self.pre_step_expiry = bounds.map(|bounds| {
-            self.pre_step_expiry
-                .unwrap_or(bounds.latest + REPLICA_CLOCK_ERROR + self.lease_duration)
-        });
-        // R7: an earlier measurement would make the leases from before the step valid again.
-        if self
-            .pre_step_expiry
-            .is_some_and(|expiry| expiry < issue_time - REPLICA_CLOCK_ERROR)
-        {
-            self.refresh_at = self.refresh_at.min(self.repeat_at);
+    /// Stale leases are behind too, so the bound stays within the allowance of a wall clock that supports it.
+    pub(super) fn follow_backward_step(&mut self, now: ClockReading, issue_time: WallTime) {
+        let held_time = self.lower_bound.extrapolate_to(now.monotonic);
+        let earliest_time = (issue_time - REPLICA_CLOCK_ERROR).max(now.wall - self.drift_allowance);
+        if held_time <= earliest_time + LAG_MIN {
+            self.lagging_since = None;
+        } else if now.monotonic >= *self.lagging_since.get_or_insert(now.monotonic) + LAG_DURATION {
+            self.lower_bound = LowerBound {
+                received_at: now.monotonic,
+                earliest_time,
+            };
+            if issue_time.max(now.wall) + self.drift_allowance < held_time {
+                self.refresh_at = self.refresh_at.min(self.repeat_at);
+            }
         }
     }
 
@@ -230,7 +238,7 @@ impl QuorumClock {
         } else {
             0
         };
-        self.pre_step_expiry = None;
+        self.failure_backoff.reset();
         measured.latest_time += self.measurement_slew_loss;
         // The replicas' clocks have stepped back, so the lower bound would postdate every key proof.
         if self.lower_bound.extrapolate_to(now.monotonic) > measured.extrapolate_to(now.monotonic) {
@@ -339,26 +347,23 @@ mod tests {
             let issue_time = now.wall - Duration::from_millis(issue_lag_ms);
             now.wall = now.wall - Duration::from_millis(wall_lag_ms);
             clock.record_signed_time(now.monotonic, issue_time);
-            clock.detect_backward_step(now, issue_time);
+            clock.follow_backward_step(now, issue_time);
             clock.get_refresh_time() <= now.monotonic
         })
     }
 
     #[test]
-    fn r7_backward_step_causes_a_measurement_once_all_earlier_leases_have_expired() {
+    fn backward_step_causes_a_measurement_after_2_s_also_with_a_slow_wall_clock() {
         for step_ms in [400, 1000, 5000, 20_000] {
-            let expiry_ms = step_ms + u64::from(Timing::default().lease_duration_ms);
-            let delay_ms = find_refresh_delay_ms(step_ms, step_ms).unwrap();
-            assert!(
-                (expiry_ms + 100..expiry_ms + 500).contains(&delay_ms),
-                "step {step_ms} ms, delay {delay_ms} ms"
-            );
+            for wall_lag_ms in [step_ms, 60_000] {
+                assert_eq!(find_refresh_delay_ms(step_ms, wall_lag_ms), Some(2000));
+            }
         }
     }
 
     #[test]
     fn stale_leases_or_a_wrong_wall_clock_cause_no_measurement() {
-        for (issue_lag_ms, wall_lag_ms) in [(2000, 0), (5000, 250), (100, 1000), (2000, 60_000)] {
+        for (issue_lag_ms, wall_lag_ms) in [(2000, 0), (5000, 250), (100, 1000), (100, 60_000)] {
             assert_eq!(find_refresh_delay_ms(issue_lag_ms, wall_lag_ms), None);
         }
     }

@@ -87,7 +87,7 @@ impl Robot {
             } => {
                 *cookie = welcome.cookie;
                 let had_unpinned_key = session.has_unpinned_key();
-                session.handle_welcome(now, welcome, tag, || {
+                let is_opened = session.handle_welcome(now, welcome, tag, || {
                     SessionKey::new(&self.key.decapsulate_secret(ciphertext))
                 });
                 if had_unpinned_key && !session.has_unpinned_key() {
@@ -97,6 +97,9 @@ impl Robot {
                 if self.peers.pose_clock.has_pose(now) {
                     let traffic = &mut self.renewal.channel.traffic;
                     traffic.defer_return(gateway, now + 2 * IDLE_SESSION_INTERVAL + HELLO_SPREAD);
+                }
+                if is_opened {
+                    self.repeat_lost_sync(now, gateway);
                 }
             }
             HandshakeReply::UnknownSession { .. } => self.begin_session_close(now, gateway),

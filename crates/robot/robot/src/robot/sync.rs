@@ -19,7 +19,6 @@ use super::Robot;
 use crate::error::{DatagramError, ObjectError};
 use crate::event::TrafficClass;
 use crate::peer::{OutboundProofs, ProofScope};
-use crate::policy::REPLY_TIMEOUT_MAX;
 use crate::traffic::GatewayIndexes;
 
 /// Covers the rounding of timestamps.
@@ -90,6 +89,17 @@ impl Robot {
         {
             let sync = self.create_sync(now, gateway, SyncKind::Extra);
             self.send_with_proofs(gateway, sync, proofs);
+        }
+    }
+
+    /// Sends all proofs in a new session with the primary, which has rejected the last sync and lost the inboxes.
+    pub(super) fn repeat_lost_sync(&mut self, now: MonotonicTime, gateway: usize) {
+        let traffic = &self.renewal.channel.traffic;
+        if self.sync.inbox_gateways.is_some()
+            && gateway == traffic.get_primary()
+            && traffic.get_shedding() < Shedding::ExtraSyncs
+        {
+            self.send_sync(now, gateway, SyncKind::Retry { delay_ms: 0 }, None);
         }
     }
 
@@ -230,20 +240,11 @@ impl Robot {
         let schedule = schedule.unwrap_or_default();
         if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
             self.reporter.handle_acknowledgement(now);
-            let has_other_gateway = self.renewal.channel.links.len() > 1;
             let traffic = &mut self.renewal.channel.traffic;
             // An echo from before that sync is false, and would make the robot wait for its peers.
             let elapsed = now.saturating_duration_since(sent_at);
             if round_trip > Some(elapsed + ECHO_TOLERANCE) {
                 traffic.record_fault(gateway);
-            }
-            // A queue can explain the excess, and the robot then needs its samples, as it does those of
-            // its only gateway.
-            if round_trip > Some(elapsed + REPLY_TIMEOUT_MAX)
-                && has_other_gateway
-                && traffic.get_shedding() == Shedding::Nothing
-            {
-                traffic.discard_round_trips(gateway);
             }
             if gateway == traffic.get_primary() {
                 traffic.record_outages(Duration::from_millis(schedule.outage_ms.into()));

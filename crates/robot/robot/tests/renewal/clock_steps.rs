@@ -15,7 +15,6 @@ fn boot_with_fast_replicas(offset_ms: u64) -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "known bug corrected-replica-clocks-slow-robots: step of 280 ms")]
 fn robot_that_restarts_after_a_small_backward_step_trusts_its_peer() {
     for step_ms in [0, 280] {
         let mut fleet = boot_with_fast_replicas(step_ms);
@@ -26,10 +25,7 @@ fn robot_that_restarts_after_a_small_backward_step_trusts_its_peer() {
         let handle = fleet.begin_contact(0, 1);
         fleet.run_for(400);
         fleet.run_steps(30_000, |fleet| {
-            assert!(
-                fleet.is_trusted(0, handle),
-                "known bug corrected-replica-clocks-slow-robots: step of {step_ms} ms"
-            );
+            assert!(fleet.is_trusted(0, handle), "step of {step_ms} ms");
         });
     }
 }

@@ -47,21 +47,14 @@ fn count_distrust_steps(round_trip_ms: usize, restart_time_ms: u64) -> usize {
 }
 
 #[test]
-fn neighbours_stay_trusted_across_a_restart_with_a_round_trip_of_40_ms() {
-    for time_ms in (6000..8000).step_by(100) {
-        assert_eq!(
-            count_distrust_steps(40, time_ms),
-            0,
-            "restart at {time_ms} ms"
-        );
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug session-probes-delay-restart")]
-fn neighbours_stay_trusted_across_a_restart_with_a_round_trip_of_100_ms() {
-    for time_ms in (6000..8000).step_by(100) {
-        let step_count = count_distrust_steps(100, time_ms);
-        assert_eq!(step_count, 0, "known bug session-probes-delay-restart");
+fn neighbours_stay_trusted_across_a_restart_with_a_round_trip_of_up_to_100_ms() {
+    for round_trip_ms in [40, 60, 100] {
+        for time_ms in (6000..8000).step_by(100) {
+            assert_eq!(
+                count_distrust_steps(round_trip_ms, time_ms),
+                0,
+                "restart at {time_ms} ms with round_trip_ms {round_trip_ms}"
+            );
+        }
     }
 }

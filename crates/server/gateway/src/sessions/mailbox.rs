@@ -268,10 +268,8 @@ impl Mailbox {
         let is_request = is_retransmission || item.proof.kind == ProofKind::Request;
         let has_fresh_proof = link.get_proof(now, SYNC_PERIOD_MAX).is_some();
         let is_due = is_request
-            && match link.is_delivered() {
-                true => is_retransmission && link.get_proof(now, 2 * SYNC_PERIOD_MAX).is_some(),
-                false => link.get_proof(now, KEY_PROOF_LIFETIME).is_some(),
-            };
+            && link.get_proof(now, KEY_PROOF_LIFETIME).is_some()
+            && (is_retransmission || !link.is_delivered());
         if is_retransmission || is_request && !has_fresh_proof {
             link.awaited_until = now + AWAIT_DURATION;
         }

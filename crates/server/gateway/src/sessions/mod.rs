@@ -272,7 +272,7 @@ impl SessionTable {
             .map(|Reverse((deadline, _))| *deadline);
         deadline
             .into_iter()
-            .chain(queue.notice_reviews.front().map(|(time, _)| *time))
+            .chain(queue.notice_reviews.front().map(|(time, ..)| *time))
             .chain(self.recovery.poll_timeout(catalog))
             .min()
     }

@@ -11,8 +11,10 @@ use super::mailbox::NoticePushes;
 use super::{DeliveryContext, Sender, SessionTable};
 use crate::catalog::Catalog;
 
-/// By this time after a notice, the holders that got it only from here have changed to this gateway.
-const REVIEW_DELAY: Duration = Duration::from_millis(220);
+/// The holders that got a notice only from here change to this gateway once its block has been certified.
+/// The gateway checks for that at this interval, [`REVIEW_COUNT`] times.
+const REVIEW_DELAY: Duration = Duration::from_millis(110);
+const REVIEW_COUNT: u32 = 6;
 
 impl SessionTable {
     /// Tells `sender` that it has no grant, if that is so.
@@ -84,10 +86,11 @@ impl SessionTable {
                 holder.queue_deadline(context.queue);
             }
             if has_second_gateway {
-                context
-                    .queue
-                    .notice_reviews
-                    .push_back((now + REVIEW_DELAY, holder_slots));
+                context.queue.notice_reviews.push_back((
+                    now + REVIEW_DELAY,
+                    REVIEW_COUNT,
+                    holder_slots,
+                ));
             }
         }
     }
@@ -96,10 +99,10 @@ impl SessionTable {
 /// Repeats the notices whose holders have since shown that the other gateway has failed.
 pub(super) fn review_notices(directory: &SessionDirectory, context: &mut DeliveryContext) {
     let now = context.now;
-    while let Some((_, holder_slots)) = context
+    while let Some((_, remaining_count, holder_slots)) = context
         .queue
         .notice_reviews
-        .pop_front_if(|(time, _)| *time <= now)
+        .pop_front_if(|(time, ..)| *time <= now)
     {
         if !has_second_gateway(directory, context, &holder_slots) {
             for mut holder in holder_slots
@@ -111,6 +114,9 @@ pub(super) fn review_notices(directory: &SessionDirectory, context: &mut Deliver
                 }
                 holder.queue_deadline(context.queue);
             }
+        } else if remaining_count > 1 {
+            let review = (now + REVIEW_DELAY, remaining_count - 1, holder_slots);
+            context.queue.notice_reviews.push_back(review);
         }
     }
 }

@@ -73,7 +73,7 @@ pub(crate) struct DeliveryQueue {
     /// The deadlines that this thread has set, each with its session's slot. Some may be outdated.
     pub(super) deadlines: BinaryHeap<Reverse<(MonotonicTime, u32)>>,
     /// The slots of the robots that have got a single notice, oldest first, with the time of its review.
-    pub(super) notice_reviews: VecDeque<(MonotonicTime, Vec<u32>)>,
+    pub(super) notice_reviews: VecDeque<(MonotonicTime, u32, Vec<u32>)>,
     buffer: EncodedItems,
 }
 

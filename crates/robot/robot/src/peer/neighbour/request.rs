@@ -27,7 +27,7 @@ pub(in crate::peer) enum RequestState {
         /// The latest gateway that failed to deliver in time.
         late_gateway: Option<usize>,
         timeout_count: u32,
-        /// Whether a refresh is overdue. Scheduled syncs are retried, so the peer is probably unreachable.
+        /// Whether a refresh is overdue at a site without lasting losses, so that the peer is probably off.
         is_repair: bool,
         sent_at: MonotonicTime,
         timeout: MonotonicTime,
@@ -186,7 +186,13 @@ impl Neighbour {
     ) -> ProofKind {
         let late_gateway = request.late_gateway;
         let (timeout_count, is_repair) = match self.request {
-            RequestState::Idle { .. } => (0, self.needed_at + SYNC_PERIOD_MAX < context.now),
+            RequestState::Idle { .. } => {
+                let is_overdue = self.needed_at + SYNC_PERIOD_MAX < context.now;
+                (
+                    0,
+                    is_overdue && context.traffic.get_outage_margin().is_zero(),
+                )
+            }
             RequestState::Pending {
                 timeout_count,
                 is_repair,
@@ -194,14 +200,12 @@ impl Neighbour {
             } => (timeout_count.saturating_add(1), is_repair),
         };
         // A notice is probably true. An exchange is large, so it backs off at once.
-        let skipped_count = match (self.has_notice(), is_exchange || is_repair) {
-            (true, _) => context.traffic.get_retry_policy().peer_timeout_count + 2,
-            (false, true) => context.traffic.get_retry_policy().peer_timeout_count,
-            (false, false) => 0,
+        let (traffic, gateway) = (&context.traffic, request.gateway);
+        let duration = match (self.has_notice(), is_exchange || is_repair) {
+            (true, _) => traffic.compute_backoff_timeout(gateway, timeout_count.saturating_add(2)),
+            (false, true) => traffic.compute_backoff_timeout(gateway, timeout_count),
+            (false, false) => traffic.compute_request_timeout(gateway, timeout_count),
         };
-        let duration = context
-            .traffic
-            .compute_request_timeout(request.gateway, skipped_count.saturating_add(timeout_count));
         if is_exchange {
             context
                 .traffic
