@@ -34,14 +34,59 @@ their messages, so the election uses it (`crates/proxy/vehicle/src/election.rs`)
 ## One vehicle must not affect another
 
 All vehicles share one TCP stream, and a wildcard subscription cannot exclude one of them. So each has its own subscriptions, which a flood ends for 10 s, and
-a second session finds new vehicles with wildcards for 0.3 s in every 2.2. MQTT 5 makes the broker discard a message over 4 MiB. With MQTT 3.1.1, rumqttc would
+a second session finds new vehicles with wildcards for 0.3 s in every 2.2. MQTT 5 makes the broker discard a message over 2 MiB. With MQTT 3.1.1, rumqttc would
 end the session at such a message, so that fallback accepts any size.
+
+The first version still failed this. Under a flood of 1.5 MB messages, 0.7, 7 and 25% of all detections were untrusted in three runs. Two causes were likely, and
+were removed together: the scans received the flood, and heartbeats waited behind 2,000 advisory limits a second at a broker that the flood had slowed. With a limit of 16 KiB for
+scans and a third session for those limits, it is 0.06 to 0.07%, of which the flooding vehicle is 0.05.
+
+## Where the time goes
+
+This is a profile of 600 vehicles on shared cores, at 670 µs for each vehicle-second. At 2,000 on idle cores it is 500 µs, because fewer wake-ups are needed.
+
+| Part | Share, % |
+|---|--:|
+| The threads of the cores: three syncs a second, and a key exchange every 2.7 s | 66 |
+| The broker's thread: six messages in, about one out, and a pass over all vehicles every 50 ms | 34 |
+| Of both, the kernel | 41 |
+| Of that, switching to a woken thread | 18 |
+
+A robot core alone needs about 240 µs a second in the simulator, so batching the sockets could at most halve the total. The target has a factor of two in hand, so
+each vehicle keeps its own task and port. Cores share the trust bundle, the map and the gateways' addresses. They hold no grant table, whose copies would take 1 GB.
+
+| Takeover until 99% of the trust is back | Vehicles | Seconds |
+|---|--:|--:|
+| Claims of 800 ms | 300; 600 | 2.6; 2.7 |
+| Claims of 550 ms, no spread start, and a first sync within the pose period instead of 1 s | 2,000 | 2.8 to 3.0 |
+| Each signature verified once for all cores, and the third session | 2,000 | 2.5 to 2.6 |
+
+The changes within a row were not measured apart. About 0.6 s is the election and 0.7 s the two periods that date a first pose. The rest is sessions, leases and
+8,000 key exchanges. The guess that a changing site would need shared verification was wrong: one change a second added only 0.1 cores without it.
+
+A proxy that became active again first resumed its old cores, and gateways reported their keys as cloned. It now starts new ones after any foreign claim or new session.
+
+Two proxied vehicles need no proofs from each other. Their poses have a neighbour radius of 0, and gateways introduce no two of those.
+
+| Simulated aisles with 67% proxied, one seed of 30 s | Limited, % |
+|---|--:|
+| 10, 5, 2 and 1 positions a second | 0.05; 0.18 to 0.28 (ten seeds); 2.6; 11 |
+| Broker delay of 25 ms; 50 ms, instead of 5 | 0.53; 0.95 |
+| 30% proxied | 0.12 |
+| The grid, with 67%; 30% | 0.11; 0.07 |
+
+## MassRobotics
+
+The standard prescribes WebSocket, at most one report a second, and no authentication. A password table in the proxy would duplicate the broker's, and a standby would
+miss the reports. So the proxy opens a broker session with each vehicle's own credentials and republishes. The standard's repository has no licence, so its schema is not
+copied here. The mock vehicle's report was validated once against that of commit f9357a42. VDA 5050's tag 2.0.0 has no licence either, and the virtual robot of vda-5050-lib validates that version.
 
 ## What changed from the bridge
 
 - It reads the registry in its own process, so `qlease robot watch` is gone, with the test that its child restarts. The other half of that test, following a new
   cluster, remains.
 - After a rejected client ID the bridge exited, because Paho's thread died. The proxy reconnects.
+- It reads the log's head every 250 ms instead of 500, and every 25 ms for a moment after gateways withdraw a vehicle's lease.
 - rumqttc allows no keepalive under 5 s, against 4 s before.
 - rustls refuses a server certificate that is marked as an authority, which `openssl req -x509` does. The proxy accepts one that is itself in `--ca-file`.
   OpenSSL would have matched the bridge exactly, but every build of the workspace would need its headers.

@@ -1,6 +1,7 @@
 """An agent trusts the vehicles for which a proxy vouches, and only those."""
 
 import json
+import re
 import signal
 import ssl
 import time
@@ -329,3 +330,23 @@ def test_ended_grant_limits_a_vehicle_but_does_not_pause_it(site: Cluster) -> No
     site.submit_change("robot set-end acme.17 --until never")
     warehouse.wait_for_reason("17", None)
     wait_until(lambda: warehouse.is_trusted(vehicle), "the vehicle is trusted again")
+
+
+def test_labelled_robot_is_taken_over_and_outlasts_a_key_rotation(site: Cluster) -> None:
+    warehouse = ProxiedSite(site, ["17"])
+    import_vehicles(site, {"amr-1": "17"})
+    vehicle, proxy = MockVehicle(site.sandbox, "17", "2.1.0", 0), warehouse.start_proxy()
+    vehicle.robot_id = "amr-1"
+    site.submit_change("robot set-proxied amr-1")
+    match = wait_until(lambda: re.search("`qlease (.*)`", proxy.read_log()), "the logged command")
+    site.submit_change(match[1])
+    wait_until(lambda: warehouse.is_trusted(vehicle), "the agent trusts the vehicle")
+
+    epoch_file = Path("proxy/newest-epoch.toml")
+    first_epoch = epoch_file.read_text()
+    site.rotate_keys(1)
+    wait_until(lambda: epoch_file.read_text() != first_epoch, "the proxy stores the new epoch")
+    proxy.stop_process()
+    wait_until(lambda: not warehouse.is_trusted(vehicle), "the trust ends")
+    proxy.start_process()
+    wait_until(lambda: warehouse.is_trusted(vehicle), "the trust returns")
