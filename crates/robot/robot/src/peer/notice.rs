@@ -44,6 +44,8 @@ const QUIET_DURATION: Duration = Duration::from_secs(10);
 pub(super) struct NoticeSource {
     acknowledged_version: SiteVersion,
     suspended_until: MonotonicTime,
+    /// Until then, a second refuted pending notice causes the whole suspension.
+    probation_until: MonotonicTime,
     own_removal: Option<Notice>,
     /// When `own_removal` was last set.
     own_removal_time: MonotonicTime,
@@ -76,7 +78,11 @@ impl NoticeSource {
                 .granted_since
                 .is_some_and(|since| since <= notice.site_version)
         };
-        if is_false {
+        // A restart of the replicas loses pending revocations, so the first such refutation proves no lie.
+        if is_false && notice.is_pending && now >= self.probation_until {
+            self.probation_until = now + SUSPENSION_DURATION;
+            self.suspended_until = self.suspended_until.max(now + CONFIRMATION_TIMEOUT);
+        } else if is_false && !(notice.is_pending && now < self.suspended_until) {
             self.suspended_until = now + SUSPENSION_DURATION;
         }
         now >= self.suspended_until

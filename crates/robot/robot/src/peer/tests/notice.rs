@@ -332,16 +332,23 @@ fn pending_notice_outlasts_the_headers_before_its_block_and_ends_with_a_reinstat
 }
 
 #[test]
-fn pending_notice_of_a_rejected_revocation_ends_after_three_seconds_with_a_suspension() {
-    let mut site = Site::with_pending_revocation();
-    site.revoke_robot(10);
-    for duration_ms in [1600, 1600, 1600] {
-        site.advance_ms(duration_ms);
-        site.renew_all();
+fn pending_notice_of_a_lost_revocation_ends_after_three_seconds_and_a_second_suspends_its_gateway()
+{
+    for (loss_count, expected) in [(1, true), (2, false)] {
+        let mut site = Site::with_pending_revocation();
+        for loss_index in 0..loss_count {
+            if loss_index > 0 {
+                (0..2).for_each(|gateway| site.deliver_pending_notice(gateway, 0));
+            }
+            site.revoke_robot(10 + loss_index);
+            for _ in 0..5 {
+                site.advance_ms(1600);
+                site.renew_all();
+            }
+            site.assert_mutual_trust(0, 1);
+        }
+        assert_eq!(site.accepts_notices(), expected);
     }
-    site.advance_ms(1500);
-    site.assert_mutual_trust(0, 1);
-    assert!(!site.accepts_notices());
 }
 
 #[test]
