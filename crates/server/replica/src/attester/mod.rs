@@ -376,7 +376,8 @@ impl Attester {
         self.attest_sites(now, [..]);
         self.next_tick_at = now.monotonic + self.schedule.compute_next_tick_delay(now.wall);
         self.metrics.attesting.set(self.can_sign().into());
-        let is_blocked = self.deadlines.is_ledger_blocked(now.monotonic);
+        // A ledger without state publishes no deadlines.
+        let is_blocked = self.is_active && self.deadlines.is_ledger_blocked(now.monotonic);
         self.metrics.storage_blocked.set(is_blocked.into());
         self.metrics
             .clock_trusted
