@@ -101,9 +101,24 @@ looked like the end of the overload. Scheduled renewals have uniform phases.
 
 ## Left to do
 
-- In the first 10 s after a drop to 5%, robots lack a lease for 40 to 50% of the time. The full queue drops the replies that carry the advice.
-- `failover-600` misses its target: about 30% degraded in the incident. Its contacts are unannounced, so the channel is 85% busy before
-  the failover, and shedding extra syncs delays every new contact.
-- In an incident, notices take 170 µs a second. A robot that has changed gateway gets each from both, twice.
-- Far below the leases' demand, deferred requests waste airtime. On 3%, robots lacked a lease for 63 to 79% of the time, where arithmetic allows about 25%.
+- **The onset of an overload is a storm of 4 s.** The full queue drops 60% of the replies that carry the advice, and robots without it send
+  retries (25% of the channel) and requests to peers (22%). On 5% the fleet now fits until the site first changes, so on some seeds the storm's
+  tail reaches the steady window. These attempts on five seeds of the small fleet are not in the product:
+
+  | Attempt | Without a lease when steady, % |
+  |---|---|
+  | None | 8.1, 0.2, 7.2, 7.1, 0.2 |
+  | No extra sync while a sync is being retried | 9.2, 0.1, 2.5, 5.9, 0.2 |
+  | Also shedding proofs after 0.8 s of a full queue | 7.2, 0.3, 4.8, 5.2, 0.6 |
+  | Also timeouts of up to 1.1 s instead | 8.3, 0.2, 3.0, 5.5, 0.2 |
+  | Also asking at every scheduled sync without a lease, instead | 13, 0.2, 2.3, 9.7, 0.3 |
+
+  The queue must not fill at all. The next attempt is to defer certificates from the first 150 ms of uplink delay, and to count deferrals as the overload.
+- **Far below the leases' demand, too little airtime is useful.** From 12 s after the drop, on one seed of the small fleet, delivered certificates
+  and their requests have 85% of the used airtime on 5% of the channel, 76% on 3% and 53% on 2%. Robots lack a lease for 0.2, 35 and 88% of the steady window.
+- **`failover-600` misses its target.** Its unannounced contacts take 35% of the channel, which is 85 to 95% busy before the failover. Finding the
+  dead gateway adds about 30 points for a second, and the queue then sheds extra syncs, which delays every new contact. With 2 s of notice it has no degraded time.
+- With a gateway that withholds notices, [one lost frame delays distrust](bugs/lost-notice-beside-withholding-gateway.md).
+- Two retry policies and the levels' thresholds remain. A robot cannot tell a loss from a queue within one round trip, so one policy would either miss P5
+  under bursts of loss or feed queues. That was reasoned, and not measured again.
 - nl80211 was tested only against the kernel's generic netlink and a scripted reply, without a Wi-Fi device.

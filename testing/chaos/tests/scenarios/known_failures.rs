@@ -116,6 +116,24 @@ fn lost_uplink_slows_no_robot() {
 }
 
 #[test]
+#[ignore = "takes 25 s"]
+fn uplink_outage_or_stall_of_one_second_slows_no_robot() {
+    let overrides = "duration_s = 13
+        sites = [{ name = 'a', robot_count = 60, zone_count = 4 }]
+        network.uplink.has_backup = false
+        faults = [
+          { at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] },
+          { at_s = 3, duration_s = 1, kind = 'partition', from = ['a'] },
+          { at_s = 8, duration_s = 1, kind = 'pause', replicas = [0, 1, 2, 3, 4, 5, 6] },
+        ]";
+    let report = Scenario::read_file("field/lost-uplink", overrides).run_without_violation();
+    report.assert_conditions(
+        "faults = [{ kind = 'partition', duration_s = 1 }, { kind = 'pause', duration_s = 1 }]",
+    );
+    report.assert_at_most("slowdown_count", 0.0);
+}
+
+#[test]
 #[ignore = "takes 30 s"]
 fn peers_that_stop_reading_block_nothing() {
     let overrides = r#"

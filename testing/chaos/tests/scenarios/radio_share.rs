@@ -42,6 +42,22 @@ fn restart_of_most_agents_of_an_access_point_slows_no_other_robot() {
     }
 }
 
+/// The short timeouts for the gaps can fill a queue for a moment, which is no overload.
+#[test]
+#[ignore = "takes over 10 s"]
+fn roaming_gaps_keep_full_speed_on_a_quarter_of_the_radio() {
+    for seed in 1..=3 {
+        let overrides = format!(
+            "seed = {seed}
+             neighbours.distant_percent = 25
+             network.radio = {{ roaming_gap_max_ms = 1000, loss_percent = 2, loss_burst_frames = 4 }}"
+        );
+        let report = run_radio("quarter-of-radio", &overrides);
+        report.assert_at_most("windows/steady/limited_percent", 0.25);
+        report.assert_at_most("windows/burst/limited_percent", 1.0);
+    }
+}
+
 /// Any shedding of extra syncs would show as degraded time, because contacts are not announced.
 #[test]
 #[ignore = "takes over 10 s"]

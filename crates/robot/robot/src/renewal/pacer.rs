@@ -1,8 +1,8 @@
 //! Spaces the requests for a lease in an overload.
 //!
 //! A gateway may defer the certificate, and a full queue may drop any part of it. The robot then asks
-//! again only with a scheduled renewal, and skips more of those with each failure. Their phases are uniform, whereas
-//! robots that ask whenever the queue has drained would keep renewing together.
+//! again only with a scheduled renewal, and skips more of those with each failure. Their phases are
+//! uniform, whereas robots that ask whenever the queue has drained would keep renewing together.
 
 use core::time::Duration;
 
