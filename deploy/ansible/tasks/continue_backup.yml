@@ -27,7 +27,7 @@
     executable: /bin/bash
     chdir: "{{ qlease_temporary.path }}"
     cmd: |
-      set -e
+      set -eo pipefail
       mkdir parts
       tar --extract --no-same-owner --directory parts --file parts.tar 2>/dev/null
       mapfile -t parts < <(sed 's|^|parts|')

@@ -59,8 +59,10 @@
     - name: Fetch the backup
       ansible.builtin.fetch:
         src: "{{ qlease_temporary.path }}/backup"
-        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}-{{ (qlease_export.stdout | from_json).decision_count | int }}.{{ qlease_export_suffix }}"
+        dest: "{{ qlease_recovery_directory }}/{{ inventory_hostname }}-{{ qlease_decision_count }}.{{ qlease_export_suffix }}"
         flat: true
+      vars:
+        qlease_decision_count: "{{ (qlease_export.stdout | from_json).decision_count | int }}"
       become: false
       register: qlease_fetch
       when: qlease_export.stdout != ''
