@@ -177,4 +177,12 @@ The aim is now 200 µs/s in the simulator. In a `perf` profile of 1,000 robots, 
 Four changes avoid cache misses: the fields that a check reads share a cache line, a request is planned only for a contact that lacks a proof, the tracker
 remembers each contact's index, and a sync's proofs are not sorted.
 
-Keeping each replica's decoded key would save about 5%, and was not built.
+The builds ran alternately on 32 idle cores, with `warehouse+steady+byzantine+30s`:
+
+| Build | Robot CPU, µs/s |
+|---|--:|
+| Before | 235, 243, 224 |
+| With the four changes | 232, 222, 232 |
+
+**The gain is within the noise, and the aim is missed.** That workload has 4,000 robots and unannounced contacts, so each robot handles 7.6 frames a second with cold
+caches. Keeping each replica's decoded key would save about 5% for 7 KiB, and was not built.
