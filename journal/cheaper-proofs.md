@@ -137,8 +137,19 @@ proof from the other, so no dispute began. Starting one whenever such a peer bec
 Real agents also asked both gateways for the directory's version every 20 s, which cost 23 µs/s that the simulator never counted. The acknowledgement of a contact report
 now has that version. They also downloaded the 10 kB of zone names at each start, and now store them.
 
+**The steady target is still missed on busy seeds.** On seeds 101 to 115 and 201 to 210, which tuned nothing, the airtime was 613 to 776, and five of the 25 exceeded 750.
+The incident took 833 to 888. On seed 204 every renewal needed a certificate:
+
+| Part | µs/s |
+|---|--:|
+| Fragments | 345 |
+| Scheduled syncs and their replies, with each certificate's last fragment | 369 |
+| Contact reports and keep-alives | 34 |
+| Extra syncs, pushes and retries | 28 |
+
 | Not built | Gain, by arithmetic | Why not |
 |---|--:|---|
+| The primary's contact report shares a sync's frames, and the backup's replaces a keep-alive | 9 | Reports have their own rate limit, and their own handling after a gateway's pause. The gain alone does not reach the target. |
 | A successful sync between two renewals counts as the renewal | 35 | After a change, all robots would download within one second instead of two. |
 | Every seventh sync goes to the backup, in place of its keep-alive | 13 | A gateway that withholds would cost every robot a period of proofs. |
 | Gateways refresh routes from forwarded syncs | 13 | The keep-alive also holds NAT entries, and finds a restarted gateway. |

@@ -65,6 +65,6 @@ would have made robots use small fragments just when frames matter most.
 
 | Idea | Gain, by arithmetic | Why not |
 |---|--:|---|
-| Omit each signature's 11 bytes of zero padding | 4 µs/s | Signing is randomized, so sizes would differ between runs, and a seed would no longer determine a simulation. |
+| Omit each signature's 11 bytes of zero padding | 4 µs/s | Signing is randomized, so sizes would differ between runs, and a seed would no longer determine a simulation. With `experiments/unpadded-signatures`, seed 204 gave 769 and then 768, against 776. |
 | Chain values of 16 bytes | 13 µs/s | A second chain format in leases, feeds and each verifier. The salt is 8 bytes and a chain has up to 4,096 steps, so category 1 would also need a wider salt. |
 | Tags of 4 bytes | 3 µs/s | A Byzantine replica could search for a collision, and make a whole site repeat its renewals. |

@@ -5,5 +5,5 @@
 - **Symptom:** With 80 robots on 10% of a channel, robots lack a lease for up to 0.9 s on average after a key rotation, and for 13 s after a replacement.
 - **Cause:** A rotation costs each robot two more exchanges, and a replacement 37 kB.
 - **Partial fix:** [The preview of a rotation, and slower retries](../epoch-preview.md). Before them, the site never recovered.
-  With large fragments a rotation ends no lease. A replacement downloads only the closings and the new keys, and ends them for 8 s.
+  With large fragments a rotation ends no lease. A replacement downloads only the closings and the new keys, and ends them for 7.5 to 7.9 s on three seeds.
 - **Test:** None in CI, because it needs real time. `qlease-chaos run scenarios/radio/rotation.toml` shows it.
