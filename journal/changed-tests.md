@@ -13,7 +13,6 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Seeds of the slow radio | 1 to 30, until the first miss | 1 to 10 with ML-DSA, and 4803 and 5001 with the whole fleet | All 30 passed once. The default suite runs only seeds 1 to 3. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
-| `update_padded_with_redundant_changes_is_not_applied` | A unit test | Deleted | The gateway still prefers the source with the fewest changes, and no test has replaced this one. |
 | The `--control` runs of the converted scripts* | Repeated a test without its trigger | Deleted | No run shows that the trigger alone causes a failure. |
 | The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 
@@ -49,6 +48,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 - Two replicas that withhold an epoch change delay it by at most 300 ms, also if the gateway [missed the closings](bugs/withheld-epoch-change-delays-leases.md).
 - `cold-boot` has its known issue and its expected failure at 0.5% again, on up to 40 seeds instead of one. A second test passes at 5%.
 - A flooding robot gets at most 420 items through, and a gateway's route expires after 15 s.
+- `update_padded_with_redundant_changes_is_not_applied` tests again that a gateway prefers the source with the fewest changes.
 - An upgrade slows a site for at most 5 s, and the next phase checks degraded time.
 - The two `asked_once_a_second` tests count every message, and `assert_deliveries` checks grants, chain signers and indexes.
 - Leases continue through a key rotation with unwritable state. They end at a change of a replica or of the suite, which a restart

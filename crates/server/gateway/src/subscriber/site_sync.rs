@@ -263,3 +263,34 @@ fn is_ahead_of_draft(delta: &SiteDelta, draft: &Draft) -> bool {
     let version = delta.headers.last().map(|header| header.version);
     (version, is_longer) > (Some(draft.get_version()), false)
 }
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::{GrantIndex, RemovalSet, SiteHeader};
+
+    use super::*;
+
+    #[test]
+    fn update_padded_with_redundant_changes_is_not_applied() {
+        let header = SiteHeader::create_initial(SiteId(0))
+            .create_successor(Digest::ZERO, RemovalSet::default());
+        let create_update = |change_count| SiteUpdate {
+            header: header.clone(),
+            changes: Vec::from_iter((0..change_count).map(|index| (GrantIndex(index), None))),
+        };
+        let compute_applied_size = |change_counts: &[u32]| {
+            let mut sync = SiteSync::new(SiteId(0));
+            for (replica, &change_count) in (0..).map(ReplicaId).zip(change_counts) {
+                sync.insert_update(replica, create_update(change_count));
+            }
+            sync.insert_certified_hash(header.compute_hash());
+            match sync.advance_draft() {
+                Ok(Some(Step::Updates(size))) => size,
+                result => panic!("expected applied updates, got {result:?}"),
+            }
+        };
+        let unpadded_size = compute_applied_size(&[0]);
+        assert!(compute_applied_size(&[1000]) > unpadded_size);
+        assert_eq!(compute_applied_size(&[1000, 0, 1000]), unpadded_size);
+    }
+}
