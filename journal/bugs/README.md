@@ -22,7 +22,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (399)
+## Fixed (402)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -37,6 +37,7 @@ mechanism or the release that had it is gone.
 - [The audit log's repair appends the same entries without end](audit-repair-repeats-after-header-damage.md)
 - [An audit search returns the decisions of another robot or operator](audit-search-mixes-letter-case.md)
 - [The command that `backup diff` prints revokes no robot, or another one](backup-diff-command-fails.md)
+- [`backup diff` does not repeat the limits of keys](backup-diff-omits-key-limits.md)
 - [A backup without a quorum reports an unknown outcome](backup-exits-4.md)
 - [A backup failed on a link of 2 Mbit/s](backup-fails-on-slow-link.md)
 - [A backup replaces a file with decisions that it lacks](backup-overwrites-longer-backup.md)
@@ -130,6 +131,7 @@ mechanism or the release that had it is gone.
 - [After `rules activate`, a replica of 0.3.0 counts as ready although it follows no block](earlier-replica-counts-as-ready-after-activation.md)
 - [An edited export selects no robot and cannot be imported](edited-export-is-refused.md)
 - [An empty list of IDs selected a whole site](empty-ids-select-whole-site.md)
+- [A resend by a key that has ended denies an applied revocation](ended-key-denies-applied-revocation.md)
 - [A robot with an old trust bundle got no lease behind a thin uplink](epoch-history-fills-thin-uplink.md)
 - [An event stream that resumes from a bare sequence skips decisions after a recovery](event-stream-bare-sequence-skips-decisions.md)
 - [A resumed event stream skipped decisions after a recovery](event-stream-silent-after-recovery.md)
@@ -316,6 +318,7 @@ mechanism or the release that had it is gone.
 - [A robot with a revoked join token only said that it waits](revoked-join-token-says-waiting.md)
 - [A revoked robot reported `no_quorum` while one gateway had no uplink](revoked-robot-reports-no-quorum.md)
 - [A revoked robot says that it waits for approval](revoked-robot-reports-waiting-for-approval.md)
+- [`--ids-from` refuses the output of `robot list` if a robot has an end](robot-list-with-ends-is-ambiguous.md)
 - [A rollback went unnoticed if all peers had restarted](rollback-unseen-after-peers-restart.md)
 - [Replacing disks one at a time destroyed the audit log](rolling-disk-replacement-loses-audit-log.md)
 - [A rolling restart of gateways slowed robots](rolling-gateway-restart-slows-robots.md)

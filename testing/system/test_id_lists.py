@@ -191,6 +191,23 @@ def test_note_in_own_output_holds_back_a_change(cluster: Cluster) -> None:
         cluster.submit_change("robot move --ids-from ids --to-site north --to-zone aisle")
 
 
+def test_own_output_with_end_times_selects_its_robots(cluster: Cluster) -> None:
+    cluster.import_robots([f"amr-{index}" for index in range(1, 6)], labels="model=x2")
+    cluster.submit_change("robot remove-zones amr-4 --from-zone dock")
+    cluster.submit_change("robot admit amr-2 amr-3 --to-zone dock,aisle --until 2d")
+    cluster.submit_change("robot set-end amr-1 amr-3 amr-4 --until 3d")
+    cluster.submit_change("robot set-proxied amr-3 amr-4")
+    listing = cluster.run_qlease("robot list --ends-by 7d").stdout
+    notes = {"(until ": "(until not ", "Z)": "Z) keep", "grant until": "keep", "proxied": "keep"}
+    for original, note in notes.items():
+        Path("ids").write_text(listing.replace(original, note, 1))
+        result = cluster.submit_change("robot revoke --ids-from ids", check=False)
+        assert (result.returncode, "ambiguous" in result.stderr) == (3, True), note
+    Path("ids").write_text(listing)
+    cluster.submit_change("robot revoke --ids-from ids")
+    assert list(cluster.get_robot_statuses().values()) == ["revoked"] * 4 + ["active"]
+
+
 def test_audit_export_selects_only_robots(cluster: Cluster) -> None:
     cluster.import_robots(["eva"])
     cluster.add_operator("eva")

@@ -47,6 +47,26 @@ def test_resend_keeps_the_digest_that_the_first_attempt_printed(cluster: Cluster
     assert cluster.read_json("decision status", digest)["state"] == "acknowledged"
 
 
+def test_resend_by_an_ended_key_does_not_deny_an_applied_revocation(cluster: Cluster) -> None:
+    cluster.import_robots(["amr-1"])
+    eva = cluster.add_operator("eva", "--site=north", role="responder")
+    for replica in cluster.replicas[4:]:
+        replica.pause_process()
+    result = eva.run_qlease("robot revoke amr-1 --reason stolen --yes --timeout 5", check=False)
+    assert result.returncode == 4
+    for replica in cluster.replicas[4:]:
+        replica.resume_process()
+    wait_until(lambda: cluster.get_robot_statuses()["amr-1"] == "revoked", "the commit")
+    cluster.submit_change("operator set-limits eva --until 1s")
+    wait_until(lambda: eva.run_qlease("robot list", check=False).returncode, "the key has ended")
+    result = eva.run_qlease("decision resend", check=False)
+    assert (result.returncode, "reached its end time" in result.stderr) == (4, True)
+    cluster.submit_change("operator set-limits eva --until never")
+    assert len(eva.read_json("decision pending")) == 1
+    eva.run_qlease("decision resend")
+    assert eva.read_json("decision pending") == []
+
+
 def test_each_of_ten_revocations_is_lifted_alone(cluster: Cluster) -> None:
     cluster.import_robots(["amr-1"])
     reports = [cluster.read_json(f"robot revoke amr-1 --reason {n} --yes") for n in range(10)]

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from .harness import Cluster
+from .harness import Cluster, wait_until
 from .test_restore import confirm_robots, kill_replicas, restore_cluster
 
 
@@ -29,6 +29,40 @@ def test_commands_of_a_diff_revoke_exactly_the_removed_robots(
     revoked_ids = ["amr-1", "-x1", "wally", "eve", "amr-7", "-x2"]
     expected = {"amr-2": "active", "amr-3": "retired"} | dict.fromkeys(revoked_ids, "revoked")
     assert new.get_robot_statuses() == expected
+
+
+def test_commands_of_a_diff_repeat_the_stricter_limits_of_keys(cluster: Cluster) -> None:
+    ended = cluster.add_operator("ended", role="viewer")
+    cluster.add_operator("limited", "--site=north", "--read-all-sites", role="responder")
+    cluster.add_operator("extended", "--until=2d", role="viewer")
+    cluster.run_qlease("backup create --out short")
+    for arguments in (
+        "ended --until=1s",
+        "limited --until=9d --robots-per-hour=3 --read-own-sites",
+        "extended --until=5d",
+    ):
+        cluster.submit_change(f"operator set-limits {arguments}")
+    wait_until(lambda: ended.run_qlease("robot list", check=False).returncode, "the key has ended")
+    cluster.run_qlease("backup create --out long")
+    old_operators = cluster.run_qlease("operator list").stdout.splitlines()
+    kill_replicas(cluster)
+
+    bundle = cluster.trust_bundle_file
+    options = ["--backup-trust-bundle", str(bundle), "--backup", "short"]
+    new = Cluster(cluster.sandbox, "new", init_options=options, adds_administrator=False)
+    new.start_replicas()
+    bundle_file = str(new.trust_bundle_file)
+    admin = cluster.copy_operator("restored", trust_bundle_file=bundle_file)
+    ended = ended.copy_operator("restored", trust_bundle_file=bundle_file)
+    ended.run_qlease("robot list")
+    difference = admin.read_json("backup diff long --trust-bundle", bundle)
+    assert list(difference["limited_operators"]) == ["ended", "limited"]
+    for command in difference["commands"]:
+        admin.run_qlease(command.removeprefix("qlease"), "--yes")
+    wait_until(lambda: ended.run_qlease("robot list", check=False).returncode, "the key has ended")
+    (expected,) = (line.split() for line in old_operators if line.startswith("limited"))
+    assert expected in map(str.split, admin.run_qlease("operator list").stdout.splitlines())
+    assert admin.read_json("backup diff long --trust-bundle", bundle)["commands"] == []
 
 
 def test_repeated_restore_keeps_the_reviewed_list(cluster: Cluster) -> None:

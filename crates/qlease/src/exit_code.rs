@@ -92,7 +92,9 @@ pub fn get_exit_code(error: &anyhow::Error) -> u8 {
         ) => REJECTED,
         (Some(CommandError::Rejected(_)), _) | (_, Some(ClientError::Rejected(_))) => REJECTED,
         (Some(CommandError::OutcomeUnknown(_)), _)
-        | (_, Some(ClientError::OutcomeUnknown { .. })) => OUTCOME_UNKNOWN,
+        | (_, Some(ClientError::OutcomeUnknown { .. } | ClientError::OutcomeUnreadable { .. })) => {
+            OUTCOME_UNKNOWN
+        }
         (Some(CommandError::NoQuorum(_)), _)
         | (
             _,

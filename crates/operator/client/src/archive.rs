@@ -28,7 +28,7 @@ use qlease_core::codec::DecodeError;
 use qlease_core::{ClusterId, Epoch, VerifyError};
 use qlease_registry::{AuditError, GenesisError, Lineage, LogHead, ReceiptError};
 
-pub use self::comparison::BackupDifference;
+pub use self::comparison::{BackupDifference, StricterLimits};
 pub use self::offline::{DirectoryReport, OfflineBackup, SurvivingLog, create_offline_backup};
 pub use self::pruning::PruningPlan;
 pub use self::replay::{ArchiveSummary, EntryVisitor, VerifiedArchive, verify_archive};

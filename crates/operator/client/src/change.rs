@@ -242,12 +242,13 @@ impl Client {
             )
             .await;
         for ((signed, state), result) in decisions.iter().zip(states).zip(results) {
-            state.add_result(result);
+            let digest = signed.compute_digest();
+            state.add_result(digest, result);
             if let (Some(store), AttemptResult::NotSent) = (&self.pending_store, &state.result)
                 && !(state.is_saved && file.is_some())
             {
                 let failure = state.error.clone().map(DecisionFailure::NotSent);
-                store.set_failure(signed.compute_digest(), failure);
+                store.set_failure(digest, failure);
             }
         }
     }

@@ -21,6 +21,14 @@ pub enum ClientError {
         digest: DecisionDigest,
         details: TimeoutDetails,
     },
+    /// As `OutcomeUnknown`, but because the replicas refuse the key until it is extended.
+    #[error(
+        "outcome of decision {digest} is unknown, because it may have been sent earlier: {rejection}"
+    )]
+    OutcomeUnreadable {
+        digest: DecisionDigest,
+        rejection: Rejection,
+    },
     /// This call wrote the decision to no connection.
     #[error("decision {digest} was not sent to any replica: {details}")]
     NotSent {
@@ -118,10 +126,14 @@ impl ClientError {
         matches!(self.get_cause(), Self::NoQuorum(_))
     }
 
-    /// Converts the error of an attempt that sent nothing, if an earlier one may have sent the decision.
+    /// Converts the error of an attempt that sent nothing, if an earlier one may have sent the decision
+    /// with `digest`.
     #[must_use]
-    pub fn assume_earlier_send(self) -> Self {
+    pub fn assume_earlier_send(self, digest: DecisionDigest) -> Self {
         match self {
+            Self::Rejected(rejection @ Rejection::OperatorEnded(_)) => {
+                Self::OutcomeUnreadable { digest, rejection }
+            }
             Self::NotSent { digest, details } => Self::OutcomeUnknown { digest, details },
             error => error,
         }

@@ -7,11 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::{Digest, RobotId, TrustBundle};
-use qlease_registry::{LogEntry, RobotAction, RobotStatus};
+use qlease_registry::{
+    Command, ConfigurationChange, LogEntry, OperatorLimits, RobotAction, RobotStatus,
+};
 
 use super::replay::replay_archive;
 use super::{ArchiveError, PartError, PartSource, list_log_ends};
-use crate::{Client, DecisionSummary, SiteDirectory};
+use crate::{Client, DecisionSummary, SiteDirectory, format_time};
 
 /// The decisions of a backup after the last one that the cluster has too.
 #[derive(Clone, Debug, Default, serde::Serialize)]
@@ -27,14 +29,48 @@ pub struct BackupDifference {
     pub unknown_robot_ids: BTreeSet<RobotId>,
     /// The cluster's operators that they removed.
     pub removed_operators: Vec<String>,
+    /// The cluster's other operators whose limits they made stricter than the cluster's, by name.
+    pub limited_operators: BTreeMap<String, StricterLimits>,
     /// The cluster's gateway keys that they withdrew.
     pub withdrawn_gateway_keys: Vec<Digest>,
+}
+
+/// The limits of a key that are stricter in a backup than in the cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct StricterLimits {
+    /// The earlier end, in RFC 3339 form.
+    pub until: Option<String>,
+    /// Whether `until` has passed.
+    pub has_ended: bool,
+    /// The lower hourly limit.
+    pub robots_per_hour: Option<u32>,
+    /// Whether only the backup restricts the sites that the key reads.
+    pub reads_own_sites: bool,
+}
+
+impl StricterLimits {
+    /// Returns `None` if no limit of `backup` is stricter than that of `current`.
+    fn compare_limits(backup: &OperatorLimits, current: &OperatorLimits) -> Option<Self> {
+        let now = qlease_clock::read_wall_time();
+        let is_earlier = |end: &_| !current.has_ended(now) && !current.has_ended(*end);
+        let is_lower = |count: &u32| current.robots_per_hour.is_none_or(|other| *count < other);
+        let end = backup.end.filter(is_earlier);
+        let limits = Self {
+            until: end.map(format_time),
+            has_ended: end.is_some_and(|end| end <= now),
+            robots_per_hour: backup.robots_per_hour.filter(is_lower),
+            reads_own_sites: backup.read_sites.is_some() && current.read_sites.is_none(),
+        };
+        (limits != Self::default()).then_some(limits)
+    }
 }
 
 #[derive(Default)]
 struct Removals {
     /// Whether a reinstatement undoes all of the robot's removals.
     robots: BTreeMap<RobotId, bool>,
+    /// The fingerprints of the keys whose limits were changed.
+    limited_keys: BTreeSet<Digest>,
 }
 
 impl Client {
@@ -95,7 +131,14 @@ impl Client {
                 _ => _ = removed_robot_ids.insert(robot_id),
             }
         }
+        let limited_operators = removals.limited_keys.iter().filter_map(|key| {
+            let current = configuration.operators.get(key)?;
+            let limits = &backup.get_configuration().operators.get(key)?.limits;
+            let limits = StricterLimits::compare_limits(limits, &current.limits)?;
+            Some((current.name.clone(), limits))
+        });
         Ok(BackupDifference {
+            limited_operators: limited_operators.collect(),
             common_sequence,
             decisions: Vec::from_iter(entries.iter().map(|entry| sites.describe_log_entry(entry))),
             removed_robot_ids,
@@ -114,6 +157,13 @@ impl Client {
 
 impl Removals {
     fn add_entry(&mut self, entry: &LogEntry) {
+        if let Command::Configure {
+            change: ConfigurationChange::SetOperatorLimits(key, _),
+            ..
+        } = &entry.signed.decision.command
+        {
+            self.limited_keys.insert(*key);
+        }
         let changes = entry.signed.decision.command.get_robot_changes().iter();
         for (change, outcome) in changes.zip(&entry.record.outcomes) {
             let robot_id = &change.robot_id;

@@ -426,9 +426,13 @@ impl DecisionAttempts {
         !self.is_discarded && matches!(self.result, AttemptResult::NotSent | AttemptResult::Unknown)
     }
 
-    pub(super) fn add_result(&mut self, mut result: Result<Acknowledgement, ClientError>) {
+    pub(super) fn add_result(
+        &mut self,
+        digest: DecisionDigest,
+        mut result: Result<Acknowledgement, ClientError>,
+    ) {
         if matches!(self.result, AttemptResult::Unknown) {
-            result = result.map_err(ClientError::assume_earlier_send);
+            result = result.map_err(|error| error.assume_earlier_send(digest));
         }
         self.error = result.as_ref().err().map(ClientError::to_string);
         self.result = match result {
@@ -436,7 +440,9 @@ impl DecisionAttempts {
                 sequence: record.sequence,
                 outcomes: record.outcomes,
             },
-            Err(ClientError::OutcomeUnknown { .. }) => AttemptResult::Unknown,
+            Err(ClientError::OutcomeUnknown { .. } | ClientError::OutcomeUnreadable { .. }) => {
+                AttemptResult::Unknown
+            }
             Err(ClientError::NotSent { .. } | ClientError::NotSubmitted) => return,
             Err(ClientError::DecisionPruned { .. }) => AttemptResult::Pruned,
             Err(_) => AttemptResult::Refused,

@@ -154,7 +154,13 @@ fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
         cell.split(", ").all(is_name)
     };
     let is_labels = |cell: &str| cell.split(';').all(|label| label.contains('='));
-    let cells = Vec::from_iter(cells);
+    let cells = Vec::from_iter(cells.map(remove_grant_terms));
+    let cells = Vec::from_iter(
+        cells
+            .iter()
+            .map(String::as_str)
+            .filter(|cell| !cell.is_empty()),
+    );
     let (name_cells, labels) = match &cells[..] {
         // An ID without a site, and its cell if it has one.
         ["-"] | ["-", "-"] => (&[][..], ""),
@@ -171,6 +177,25 @@ fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
     }
     free_cells.add_labels(labels);
     Some((RowContent::from_cell(id, true), free_cells))
+}
+
+/// Removes the end times and the `proxied` mark that `robot list` adds to a robot's zones.
+fn remove_grant_terms(cell: &str) -> String {
+    let is_time = |text: &str| text.parse::<jiff::Timestamp>().is_ok();
+    let cell = cell.strip_suffix("; proxied").unwrap_or(cell);
+    let cell = match cell.rsplit_once("; grant until ") {
+        Some((zones, end)) if is_time(end) => zones,
+        _ => cell,
+    };
+    let mut parts = cell.split(" (until ");
+    let mut zones = parts.next().unwrap_or_default().to_owned();
+    for part in parts {
+        match part.split_once(')') {
+            Some((end, rest)) if is_time(end) => zones.push_str(rest),
+            _ => return cell.into(),
+        }
+    }
+    zones
 }
 
 /// Removes the count with which `robot list` ends a long list of zones.

@@ -157,10 +157,11 @@ async fn submit_approved_decision(
     {
         check_epoch_change(change, session).await?;
     }
+    let digest = signed.compute_digest();
     let result = submit_without_removed_approvals(signed, session).await;
     // Any holder of the file may have submitted it before.
     result.map_err(|error| match error.downcast::<ClientError>() {
-        Ok(error) => error.assume_earlier_send().into(),
+        Ok(error) => error.assume_earlier_send(digest).into(),
         Err(error) => error,
     })
 }

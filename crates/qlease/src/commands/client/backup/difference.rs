@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use qlease_client::archive::BackupDifference;
+use qlease_client::archive::{BackupDifference, StricterLimits};
 use qlease_config::{OutputKind, write_output_file};
 use qlease_core::RobotId;
 use serde_json::json;
@@ -71,6 +71,12 @@ impl DifferenceArguments {
                 quote_word(name)
             ));
         }
+        for (name, limits) in &difference.limited_operators {
+            let (name, options) = (quote_word(name), format_limit_options(limits));
+            commands.push(format!(
+                "qlease operator set-limits {name} {options} {reason}"
+            ));
+        }
         for fingerprint in &difference.withdrawn_gateway_keys {
             commands.push(format!(
                 "qlease gateway-key withdraw {fingerprint} {reason}"
@@ -112,6 +118,17 @@ fn describe_difference(difference: &BackupDifference, commands: &[String]) -> St
         lines.extend(commands.iter().map(|command| format!("  {command}")));
     }
     Vec::from_iter(lines.iter().map(|line| escape_text(line.trim_end()))).join("\n")
+}
+
+fn format_limit_options(limits: &StricterLimits) -> String {
+    // `--until` refuses a time that has passed.
+    let until = limits.has_ended.then_some("1s").or(limits.until.as_deref());
+    let options = [
+        until.map(|time| format!("--until {time}")),
+        (limits.robots_per_hour).map(|count| format!("--robots-per-hour {count}")),
+        limits.reads_own_sites.then(|| "--read-own-sites".into()),
+    ];
+    Vec::from_iter(options.into_iter().flatten()).join(" ")
 }
 
 /// Formats `robot_ids` as the last arguments of a command.
