@@ -34,7 +34,19 @@ The client's tests plan and send a revocation at every pair of steps, with the m
 ## Recovery
 
 A restored cell can lack its half of a move, and the other cell still has the other half. `cell reconcile` compares the two, by the versions that each move
-names. A lost departure is repeated. A lost arrival is repeated as revoked, because its later revocations are lost too. Refusing every reinstatement until all
-cells answer was rejected: a cut WAN would then prolong the outage.
+names. A lost departure is repeated. A lost arrival is repeated as revoked, because its later revocations are lost too. The source keeps its
+end time and proxied mark for that. Its zones are not repeated: their IDs can be newer than the backup, and would then name other zones.
+
+The first version only warned against a reinstatement before that, so that a cut WAN could not prolong the outage. It let a robot be active in two cells.
+
+| Option | Result |
+|---|---|
+| Each reinstatement asks every cell. | Rejected. A cell that was ever restored could not reinstate during a cut, or with its own configuration. |
+| A fact for each robot: not yet confirmed | Rejected. A robot that the restore keeps active would need every cell at its first reinstatement, months later. |
+| The restore sets a flag. | Rejected. It changes the state hash in the genesis files of released versions. |
+| A decision records the reconciliation, and the replicas reject reinstatements before it. | Chosen. It covers every client, and a cut after it costs nothing. |
+
+The replicas know that they are a cell only from the registered cells. If the backup precedes the first registration, only a client with several cells refuses.
+A single cluster that was restored needs one `cell reconcile` before a split.
 
 [The robot's switch](cell-switch.md) is a separate design.

@@ -41,6 +41,7 @@ These are single runs on a loaded machine, by `test_cell_moves.py`, `test_cell_s
 | A running robot | A lease within 1.5 s after `robot move` ends |
 | Off for two moves and three replacements | A lease 5.6 s after its start, of which 4 s precede any search |
 | A split with 6 agents and 600 idle robots | Slow for 4.5 to 6.7 s, and no slowdown in the other site |
+| The same with one gateway, 3 agents and 1,000 idle robots, and no pause between its restart and the move | Slow for 4.3 to 5.2 s |
 | A split by the playbook, with one agent | Slow for 2.1 s |
 
 ## Limits

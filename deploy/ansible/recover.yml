@@ -183,7 +183,7 @@
           {% if qlease_selection.keeps_active_robots %}Its active robots are active.
           {% else %}Its active robots are revoked until confirmed. Review {{ qlease_unconfirmed_file }},
           and pass it to `qlease robot reinstate --ids-from`.{% endif %}
-          {% if qlease_reconciliation.rc | default(0) != 0 %}Before you reinstate a robot, run `qlease cell reconcile --cell {{ qlease_cell }}`,
+          {% if qlease_reconciliation.rc | default(0) != 0 %}The cell refuses reinstatements until you repeat `qlease cell reconcile --cell {{ qlease_cell }}`,
           which has failed: {{ qlease_reconciliation.stderr }}{% endif %}
           {% if qlease_robot_group is defined %}Run `qlease cell register`.{% endif %}
           Check the operators and gateway keys, because any that was removed after the backup is valid again.

@@ -22,7 +22,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (402)
+## Fixed (405)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -261,6 +261,7 @@ mechanism or the release that had it is gone.
 - [A quoted cell between two line breaks revokes the robot that it mentions](quoted-cell-read-as-ditto-marks.md)
 - [Without a writable state directory, a restart forgets a replica's replacement](read-only-gateway-forgets-replaced-key.md)
 - [A wrong clock of the reader shifts contact lists and audit searches](reader-clock-shifts-periods.md)
+- [A reconciled arrival loses its end time](reconciled-arrival-loses-end-time.md)
 - [A recovery called old copies of data directories complete](recover-counts-outdated-directories.md)
 - [`recover.yml` failed on a data directory that is a mount point](recover-data-directory-mount.md)
 - [`recover.yml` failed on a backup that preceded a replacement](recover-rejects-backup-before-replacement.md)
@@ -304,6 +305,7 @@ mechanism or the release that had it is gone.
 - [A restore omitted retired sites](restore-omits-retired-sites.md)
 - [A repeated restore reports a predecessor's retirement as skipped](restore-reports-retirement-of-predecessor.md)
 - [A test failed when its second cluster reused the first one's ports](restore-test-reuses-gateway-ports.md)
+- [A restored cell reinstates a robot that has left it](restored-cell-reinstates-departed-robot.md)
 - [A start without the data directory made that directory count as rolled back](restored-directory-reported-as-rollback.md)
 - [A gateway suspends a correct replica that resumes (K11)](resumed-replica-suspended-after-gateway-restart.md)
 - [A retired key's join request blocks the approval of the robot's replacement](retired-key-blocks-replacement-approval.md)
@@ -377,6 +379,7 @@ mechanism or the release that had it is gone.
 - [No alert fires if under a tenth of a site falls silent](small-outage-raises-no-alert.md)
 - [A starting gateway downloaded ten times what it needed](snapshot-requests-multiply-on-thin-uplink.md)
 - [A state download started again after a reboot](snapshot-restarts-after-reboot.md)
+- [A split gives a removed operator the site's robots](split-keeps-removed-operator.md)
 - [A stale manifest left a gap in an audit log that counted as complete](stale-manifest-leaves-audit-gap.md)
 - [Timed fault tests fail on shared cores](stall-test-fails-on-shared-cores.md)
 - [A read over a slow link reports no quorum while five replicas run](starved-connection-reports-no-quorum.md)

@@ -2,18 +2,22 @@
 
 import shutil
 
-from .harness import Cells, Cluster
+from .harness import Cells, Cluster, Operator, Sandbox, wait_until
 
 
-def restore_cell(cell: Cluster, backup_file: str) -> None:
+def restore_cell(
+    cell: Cluster, backup_file: str, keeps_active_robots: bool = True, name: str = "restored"
+) -> None:
     """Replaces the cell with a new cluster at the same addresses."""
     for server in *cell.replicas, *cell.gateways:
         server.kill_process()
     old_bundle_file = cell.trust_bundle_file.rename(cell.directory / "lost-bundle.toml")
     (cell.directory / "genesis.bin").unlink()
-    cell.replicas = [cell.create_replica(index, f"restored-{index}") for index in range(7)]
+    cell.replicas = [cell.create_replica(index, f"{name}-{index}") for index in range(7)]
     cell.run_qlease(
-        "init cluster --assume-no-later-revocations --replica",
+        "init cluster",
+        *(["--assume-no-later-revocations"] if keeps_active_robots else []),
+        "--replica",
         *(replica.directory / "replica.pub" for replica in cell.replicas),
         f"--out-dir={cell.directory}",
         f"--backup={backup_file}",
@@ -24,6 +28,11 @@ def restore_cell(cell: Cluster, backup_file: str) -> None:
     cell.start_replicas()
     for gateway in cell.gateways:
         gateway.start_process()
+
+
+def assert_reconciliation_required(operator: Operator, command: str) -> None:
+    result = operator.submit_change(command, check=False)
+    assert result.returncode != 0 and "cell reconcile" in result.stdout + result.stderr, result
 
 
 def test_restored_cell_repeats_the_moves_that_its_backup_lacks(cells: Cells) -> None:
@@ -67,3 +76,89 @@ def test_restored_cell_repeats_the_moves_that_its_backup_lacks(cells: Cells) -> 
     agent.wait_for_site("north")
     cells.submit_change("robot move leaving --to-site south --to-zone dock")
     assert south.get_robot_statuses()["leaving"] == "active"
+
+
+def test_restored_cell_reinstates_no_robot_before_its_reconciliation(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    north, south = cells["north"], cells["south"]
+    south.import_robots(["leaving", "staying"])
+    cells.submit_change("cell register")
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot move leaving --to-site north --to-zone dock")
+    restore_cell(south, "south.archive", keeps_active_robots=False)
+
+    assert_reconciliation_required(south, "robot reinstate leaving")
+    assert_reconciliation_required(cells, "robot reinstate --site south")
+    assert_reconciliation_required(cells, "robot move staying --to-site north --to-zone dock")
+    assert_reconciliation_required(cells, "site move south --to-cell north --prepare")
+    result = south.run_qlease("cell reconcile --yes", check=False)
+    assert result.returncode == 2 and "--skip-cluster" in result.stderr
+    north.cut_wan()
+    assert cells.run_qlease("cell reconcile --cell south --yes --timeout 2", check=False).returncode
+    assert_reconciliation_required(cells, "robot reinstate leaving --cell south")
+    north.restore_wan()
+    assert south.get_robot_statuses() == {"leaving": "revoked", "staying": "revoked"}
+
+    cells.run_qlease("cell reconcile --cell south --yes")
+    south.cut_wan()
+    for replica in south.replicas:
+        replica.kill_process()
+    south.start_replicas()
+    south.submit_change("robot reinstate --site south")
+    assert south.get_robot_statuses() == {"leaving": "departed", "staying": "active"}
+
+    # Each restore needs its own reconciliation, which can skip a cell that no longer exists.
+    south.run_qlease("backup create --out second.archive")
+    restore_cell(south, "second.archive", keeps_active_robots=False, name="second")
+    assert_reconciliation_required(south, "robot reinstate staying")
+    south.run_qlease(
+        "cell reconcile --yes --skip-cluster", north.read_json("cell list")[0]["cluster_id"]
+    )
+    south.submit_change("robot reinstate staying")
+
+
+def test_lost_arrival_keeps_its_end_time_and_proxied_mark(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    north, south = cells["north"], cells["south"]
+    north.import_robots(["vehicle"])
+    cells.submit_change("robot set-end vehicle --until 90d")
+    cells.submit_change("robot set-proxied vehicle")
+    (expected,) = cells.read_json("robot list vehicle")
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot move vehicle --to-site south --to-zone dock")
+    restore_cell(south, "south.archive", keeps_active_robots=False)
+
+    cells.run_qlease("cell reconcile --cell south --yes")
+    cells.submit_change("robot reinstate vehicle")
+    (robot,) = south.read_json("robot list vehicle")
+    assert (robot["status"], robot["zones"]) == ("active", [])
+    assert (robot.get("until"), robot.get("proxied")) == (expected["until"], True)
+
+
+def test_reconciliation_follows_a_move_between_two_other_cells(sandbox: Sandbox) -> None:
+    """One such move is unfinished, and the target of the other is restored too.
+
+    The backups precede the registration of the cells.
+    """
+    cells = Cells(sandbox, ["east", "north", "south"])
+    cells.start_cells(gateway_count=0)
+    east, north, south = cells["east"], cells["north"], cells["south"]
+    south.import_robots(["finished", "unfinished"])
+    south.run_qlease("backup create --out south.archive")
+    east.run_qlease("backup create --out east.archive")
+    cells.submit_change("robot move finished unfinished --to-site north --to-zone dock")
+    cells.submit_change("robot move finished --to-site east --to-zone dock")
+    restore_cell(east, "east.archive", keeps_active_robots=False)
+    move = cells.start_change("robot move unfinished --to-site east --to-zone dock")
+    wait_until(lambda: north.get_robot_statuses()["unfinished"] == "departed", "the departure", 60)
+    move.kill_process()
+    restore_cell(south, "south.archive", keeps_active_robots=False)
+
+    assert_reconciliation_required(cells, "robot reinstate finished --cell south")
+    cells.run_qlease("cell reconcile --cell south --yes")
+    assert south.get_robot_statuses() == {"finished": "departed", "unfinished": "departed"}
+    cells.run_qlease("cell reconcile --cell east --yes")
+    cells.run_qlease("decision resend")
+    assert east.get_robot_statuses() == {"finished": "revoked", "unfinished": "active"}

@@ -121,3 +121,18 @@ def test_site_moves_into_a_new_cell_and_slows_for_under_10_s(two_sites: Cluster)
     )
     time.sleep(2.5)
     assert agents[0].send_request("get_motion")["speed_limit_m_s"] == 0.2
+
+
+def test_operator_that_was_removed_after_the_preparation_gets_no_robot(site: Cluster) -> None:
+    site.import_robots(["amr-1"])
+    site.add_operator("leaver", "--site=north", role="responder")
+    _, operator = create_cell(site)
+    operator.submit_change("site move north --to-cell north --prepare")
+    site.submit_change("operator remove leaver")
+
+    result = operator.submit_change("site move north --to-cell north --skip-check", check=False)
+    assert result.returncode != 0 and '"leaver"' in result.stderr
+    assert site.get_robot_statuses() == {"amr-1": "active"}
+    operator.submit_change("operator remove leaver --cell north")
+    operator.submit_change("site move north --to-cell north --skip-check")
+    assert site.get_robot_statuses() == {"amr-1": "departed"}

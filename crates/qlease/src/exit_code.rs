@@ -78,6 +78,7 @@ pub fn get_exit_code(error: &anyhow::Error) -> u8 {
             Some(ClientError::Input(
                 InputError::EmptySelector
                 | InputError::UnknownCell(_)
+                | InputError::UnconfiguredPeer(_)
                 | InputError::SeveralCells(_),
             )),
         ) => USAGE,

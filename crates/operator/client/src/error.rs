@@ -156,6 +156,19 @@ pub enum InputError {
         "a robot has arrived since the backup, and the cell has several sites; name one with --site"
     )]
     UnknownArrivalSite,
+    #[error(
+        "the cell has registered cluster {0}, which is not in the configuration; use that of all cells, or if the cluster no longer exists, pass --skip-cluster {0}"
+    )]
+    UnconfiguredPeer(qlease_core::ClusterId),
+    #[error("{}", crate::add_cell_prefix(.0.as_ref(), qlease_registry::EntryError::UnreconciledCell))]
+    UnreconciledCell(Option<qlease_config::CellName>),
+    #[error(
+        "the site's cell has removed the key of operator {name:?}, which could change its robots in cell {cell}; run `qlease operator remove --cell {cell}` for it first"
+    )]
+    RemovedOperatorInTarget {
+        name: String,
+        cell: qlease_config::CellName,
+    },
     #[error("site {0:?} does not exist")]
     UnknownSite(String),
     #[error("zone {zone:?} does not exist in site {site:?}")]

@@ -154,6 +154,11 @@ impl SiteDirectory {
                 ),
             ),
             Command::Restore(restore) => ("restore", "cluster".into(), describe_restore(restore)),
+            Command::CompleteReconciliation => (
+                "reconcile",
+                "cluster".into(),
+                "has the moves that the backup lacked".into(),
+            ),
             Command::RetireRobotKeys(key_hashes) => (
                 "retire_robot_keys",
                 "cluster".into(),

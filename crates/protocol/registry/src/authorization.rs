@@ -170,6 +170,7 @@ impl Registry {
             | Command::RetireSite(_)
             | Command::RetireRobotKeys(_)
             | Command::RetireReplicaKeys(_)
+            | Command::CompleteReconciliation
             | Command::RetireAccessKeys { .. }
             | Command::Configure { .. }
             | Command::ChangeGatewayKeys(_)

@@ -419,6 +419,9 @@ impl<'a> BlockExecutor<'a> {
                 // A restore checks this first, and a replay of any other such entry has another outcome.
                 (registry.apply_restore(restore)).map_err(|_| EntryError::InvalidReplicaKeys)
             }),
+            Command::CompleteReconciliation => {
+                self.change_record(|registry| Ok(registry.complete_reconciliation()))
+            }
             Command::StoreItinerary(upload) => {
                 self.change_records(|registry| registry.store_itinerary(upload, context.role))
             }

@@ -97,6 +97,9 @@ pub enum Command {
         /// The zones.
         zones: ZoneSet,
     },
+    /// Records that a restored cell has repeated the moves that its backup lacks (R14). Needs an
+    /// administrator.
+    CompleteReconciliation,
 }
 
 impl Command {

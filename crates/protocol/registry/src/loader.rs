@@ -77,6 +77,9 @@ impl RegistryLoader {
         match record {
             StateRecord::Genesis(genesis) => self.genesis = Some(genesis),
             StateRecord::Restore(record) => self.lineage.restores.push(record),
+            StateRecord::ReconciledRestoreCount(count) => {
+                self.lineage.reconciled_restore_count = count
+            }
             StateRecord::LogStart(start) => self.lineage.log_start = Some(start),
             StateRecord::BasePage(..) | StateRecord::RobotBase(..) => {}
             StateRecord::PrunedLog(end, sequence) => {

@@ -288,4 +288,9 @@ pub enum EntryError {
         "an active or revoked robot, a usable join token or the site's map has the zone with ID {zone_id}"
     )]
     ZoneInUse { zone_id: ZoneId },
+    #[error(
+        "the cell was restored, and the robot may have moved to another since the backup; an \
+         administrator of all cells must first run `qlease cell reconcile --cell NAME`"
+    )]
+    UnreconciledCell,
 }

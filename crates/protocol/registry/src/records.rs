@@ -214,6 +214,8 @@ pub(crate) enum StateRecord {
     HourlyUsage(Digest, crate::operator_limits::HourlyUsage),
     /// Needs rules version 5.
     RetiredZones(SiteId, qlease_core::ZoneSet),
+    /// Absent before the first reconciliation. Needs rules version 5.
+    ReconciledRestoreCount(u64),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -241,6 +243,7 @@ impl StateRecord {
             Self::HourlyUsage(fingerprint, _) => join(b"lh/", &fingerprint.0),
             Self::RetiredReplicaKey(fingerprint) => join(b"x/", &fingerprint.0),
             Self::OperatorAdditionCount(_) => b"operator-additions".to_vec(),
+            Self::ReconciledRestoreCount(_) => b"reconciled".to_vec(),
             Self::PrunedLog(..) => b"pruned".to_vec(),
             Self::RobotBase(robot_id, _) => {
                 [BASE_KEY_PREFIX, b"r/", robot_id.as_str().as_bytes()].concat()

@@ -55,6 +55,15 @@ pub struct Lineage {
     pub log_start: Option<LogStart>,
     /// The last decision that only archives hold.
     pub pruned: Option<crate::ArchiveEnd>,
+    /// The length of `restores` at the last [`Command::CompleteReconciliation`].
+    pub reconciled_restore_count: u64,
+}
+
+impl Lineage {
+    /// Returns whether the cluster has been compared with the other cells since its last restore, if any.
+    pub fn is_reconciled(&self) -> bool {
+        self.reconciled_restore_count == self.restores.len() as u64
+    }
 }
 
 /// The choices of a restore. Together with a backup, they determine the new cluster's first state.
@@ -190,6 +199,12 @@ impl Registry {
         records.extend((self.lineage.pruned.take()).map(|_| StateRecord::PrunedLog(None, 0)));
         self.pruning_sequence = 0;
         Ok(records)
+    }
+
+    /// Applies [`Command::CompleteReconciliation`], and returns the record to persist.
+    pub(crate) fn complete_reconciliation(&mut self) -> StateRecord {
+        self.lineage.reconciled_restore_count = self.lineage.restores.len() as u64;
+        StateRecord::ReconciledRestoreCount(self.lineage.reconciled_restore_count)
     }
 
     /// Creates the configuration after `restore`.

@@ -210,6 +210,13 @@ impl Registry {
             RobotAction::SetLabels { .. } => {
                 enrolment?;
             }
+            RobotAction::Reinstate { .. }
+                if enrolment.is_ok()
+                    && !self.peer_cells.is_empty()
+                    && !self.lineage.is_reconciled() =>
+            {
+                return Err(EntryError::UnreconciledCell);
+            }
             _ => {}
         }
         Ok(enrolment.map_or(GrantIndex(0), |enrolment| enrolment.grant_index))

@@ -6,7 +6,7 @@
 //! [`RobotDetails::replay_change`], which runs the same function.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{GrantIndex, RobotId, SiteId};
+use qlease_core::{GrantIndex, GrantTerms, RobotId, SiteId};
 
 use crate::{
     Enrolment, Labels, Registry, Revocation, Revocations, RobotAction, RobotRecord, RobotStatus,
@@ -32,6 +32,8 @@ pub struct RobotFacts {
     pub former_labels: Option<Labels>,
     /// The last move between cells, until the ID is released.
     pub transfer: Option<Box<Transfer>>,
+    /// The end and the proxied mark at the robot's last departure, for a target that loses the move.
+    pub departure_terms: GrantTerms,
 }
 
 /// A site that a robot has left.
@@ -124,6 +126,7 @@ impl RobotFacts {
         };
         match (action, &previous.enrolment) {
             (RobotAction::Depart(_), Some(enrolment)) => {
+                self.departure_terms = enrolment.terms.clone().retain_zone_ends(|_| false);
                 self.former_labels = Some(enrolment.labels.clone());
                 self.add_former_site(enrolment.site_id, sequence, relation);
             }

@@ -113,7 +113,7 @@ impl Command {
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
             Self::GuardRemoval(_) => RulesVersion::V5,
             Self::StoreItinerary(_) | Self::RetireZones { .. } => RulesVersion::V5,
-            Self::Restore(_) => RulesVersion::V5,
+            Self::Restore(_) | Self::CompleteReconciliation => RulesVersion::V5,
         }
     }
 

@@ -108,6 +108,7 @@ impl SignedDecision {
             }
             Command::ResetLimit(_)
             | Command::Restore(_)
+            | Command::CompleteReconciliation
             | Command::RetireSite(_)
             | Command::CreateJoinToken(_)
             | Command::RevokeJoinToken(_) => Ok(()),

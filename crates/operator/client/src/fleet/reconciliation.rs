@@ -1,14 +1,15 @@
 //! Repeats in a restored cell the moves (R14) that its backup lacks.
 //!
 //! The other cell of each move still has its half. Without this, a robot that had left could be active in
-//! two cells, and one that had arrived would belong to none.
+//! two cells, and one that had arrived would belong to none. So a restored cell neither reinstates a robot
+//! nor gives one to another cell before [`Client::repeat_moves`] has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_config::CellName;
 use qlease_core::{ClusterId, RobotId, SiteId};
 use qlease_registry::{
-    Arrival, RobotAction, RobotChange, RobotDetails, RobotFilter, RobotStatus, Transfer,
+    Arrival, Command, RobotAction, RobotChange, RobotDetails, RobotFilter, RobotStatus, Transfer,
 };
 use serde::Serialize;
 
@@ -39,14 +40,26 @@ struct MovedRecord {
 
 impl Fleet {
     /// Compares the only selected cell with all others, each of which must answer. A robot whose arrival is
-    /// lost returns to `site`, by default the cell's only one, without zones.
-    pub async fn list_lost_moves(&self, site: Option<&str>) -> Result<Vec<LostMove>, ClientError> {
+    /// lost returns to `site`, by default the cell's only one, without zones. The fleet must have every
+    /// cell that the selected one has registered, except for `skipped_clusters`.
+    pub async fn list_lost_moves(
+        &self,
+        site: Option<&str>,
+        skipped_clusters: &[ClusterId],
+    ) -> Result<Vec<LostMove>, ClientError> {
         let cell = self.get_only_cell()?;
         let restores = cell.get_lineage().await?.restores;
         let former_ids =
             BTreeSet::from_iter(restores.iter().map(|restore| restore.source_cluster_id));
         if former_ids.is_empty() {
             return Ok(Vec::new());
+        }
+        let cell_names = self.map_cluster_ids().await?;
+        for peer in cell.get_peer_cells().await? {
+            let cluster_id = peer.cluster_id;
+            if !cell_names.contains_key(&cluster_id) && !skipped_clusters.contains(&cluster_id) {
+                return Err(InputError::UnconfiguredPeer(cluster_id).into());
+            }
         }
         let own_robots = cell.list_robots(&RobotFilter::default()).await?.into_iter();
         let own_ids =
@@ -59,11 +72,18 @@ impl Fleet {
             .flat_map(|(_, ids)| ids);
         let ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(departed_ids)));
         let read_details = |other| Client::read_stored_details(other, ids.clone());
-        let mut moved = BTreeMap::<_, Vec<_>>::new();
+        let (mut moved, mut versions) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (cell, robots) in collect_results(&self.other_cells, read_details, |_, _| None)
             .await
             .require_all()?
         {
+            let cell_versions = (robots.iter())
+                .filter(|(_, details)| details.record.version > 0)
+                .map(|(id, details)| (id.clone(), details.record.version));
+            versions.insert(
+                cell.get_name_or_default(),
+                BTreeMap::from_iter(cell_versions),
+            );
             for (id, details) in robots {
                 if let Some(transfer) = details.facts.transfer.as_deref().cloned() {
                     moved.entry(id).or_default().push(MovedRecord {
@@ -80,22 +100,32 @@ impl Fleet {
             .await?
         {
             let records = &moved[&id];
-            let owner = records
-                .iter()
-                .find(|other| !other.details.record.status.is_of_transfer());
+            // The move between two other cells is unfinished, or its target was restored too.
+            let lacks_activation = |source: &&MovedRecord| {
+                let Transfer {
+                    peer,
+                    target_version,
+                    ..
+                } = source.transfer;
+                let is_incoming = |target: &MovedRecord| {
+                    target.details.record.status == RobotStatus::Incoming
+                        && target.transfer.id == source.transfer.id
+                };
+                source.has_departed()
+                    && cell_names.get(&peer).is_some_and(|name| {
+                        versions[name].get(&id).copied().unwrap_or(0) <= target_version
+                            || records.iter().any(is_incoming)
+                    })
+            };
+            let owner = (records.iter())
+                .find(|other| !other.details.record.status.is_of_transfer())
+                .or_else(|| records.iter().find(lacks_activation));
             let source = (records.iter())
-                .filter(|other| {
-                    other.details.record.status == RobotStatus::Departed
-                        && former_ids.contains(&other.transfer.peer)
-                })
+                .filter(|other| other.has_departed() && former_ids.contains(&other.transfer.peer))
                 .max_by_key(|other| other.transfer.target_version);
-            let is_moving = (records.iter()).any(|other| {
-                other.details.record.status == RobotStatus::Incoming
-                    && !former_ids.contains(&other.transfer.peer)
-            });
             let (has_departed, other, actions) = match (owner, source) {
                 (Some(owner), _) => (true, owner, plan_departure(&own, owner, &former_ids)),
-                (None, Some(source)) if !is_moving && is_arrival_lost(&own, source) => (
+                (None, Some(source)) if is_arrival_lost(&own, source) => (
                     false,
                     source,
                     plan_arrival(&own, source, cell.select_site_id(site, &own).await?),
@@ -112,10 +142,48 @@ impl Fleet {
         }
         Ok(moves)
     }
+
+    /// Maps the present and the former cluster IDs of the unselected cells to their names.
+    async fn map_cluster_ids(&self) -> Result<BTreeMap<ClusterId, CellName>, ClientError> {
+        let lineages = collect_results(&self.other_cells, Client::get_lineage, |_, _| None).await;
+        let mut names = BTreeMap::new();
+        for (cell, lineage) in lineages.require_all()? {
+            let former_ids = (lineage.restores.iter()).map(|restore| restore.source_cluster_id);
+            let cluster_ids = former_ids.chain([cell.get_cluster_id()]);
+            names.extend(cluster_ids.map(|cluster_id| (cluster_id, cell.get_name_or_default())));
+        }
+        Ok(names)
+    }
+}
+
+impl MovedRecord {
+    /// Returns whether the last change was a `Depart`. A `CancelTransfer` gives the same status.
+    fn has_departed(&self) -> bool {
+        let RobotDetails { record, facts, .. } = &self.details;
+        record.status == RobotStatus::Departed
+            && (facts.former_sites.last()).is_some_and(|site| site.sequence == record.last_sequence)
+    }
 }
 
 impl Client {
+    /// Returns whether this cluster is one of several cells, and may lack moves since its restore. The
+    /// replicas check only the registered cells, which the backup can lack too.
+    pub(crate) async fn needs_reconciliation(&self) -> Result<bool, ClientError> {
+        Ok(!self.get_lineage().await?.is_reconciled()
+            && (self.iter_other_cells().next().is_some()
+                || !self.get_peer_cells().await?.is_empty()))
+    }
+
+    /// Fails if [`Self::needs_reconciliation`] holds.
+    pub(super) async fn require_reconciliation(&self) -> Result<(), ClientError> {
+        match self.needs_reconciliation().await? {
+            true => Err(InputError::UnreconciledCell(self.cell_name.clone()).into()),
+            false => Ok(()),
+        }
+    }
+
     /// Submits the entries that repeat `moves` in this cell, and returns the results of the last of each.
+    /// If all apply, it records that the cell is reconciled.
     pub async fn repeat_moves(
         &self,
         moves: &[LostMove],
@@ -142,6 +210,10 @@ impl Client {
             for (result, outcome) in step_results.into_iter().zip(outcomes) {
                 *result = EntryResult::from(&outcome);
             }
+        }
+        let is_applied = |result: &EntryResult| matches!(result, EntryResult::Applied { .. });
+        if results.iter().all(is_applied) && !self.get_lineage().await?.is_reconciled() {
+            (self.submit_command(Command::CompleteReconciliation, reason)).await?;
         }
         Ok(results)
     }
@@ -214,6 +286,11 @@ fn plan_departure(
         _ => vec![RobotAction::Depart(Box::new(Transfer {
             peer: owner.cell.get_cluster_id(),
             source_version: expected_version,
+            // A departed record has the version of its own target, not of `owner.cell`.
+            target_version: match owner.has_departed() {
+                true => 0,
+                false => owner.transfer.target_version,
+            },
             ..owner.transfer.clone()
         }))],
     }
@@ -243,7 +320,7 @@ fn plan_arrival(own: &RobotDetails, source: &MovedRecord, site_id: SiteId) -> Ve
             },
             site_id,
             zones: Default::default(),
-            terms: Default::default(),
+            terms: source.details.facts.departure_terms.clone(),
             labels: source
                 .details
                 .get_last_labels()

@@ -81,6 +81,7 @@ impl Fleet {
 impl SiteMove {
     /// Plans to give the target what it lacks.
     pub async fn plan_preparation(&self) -> Result<SitePreparation, ClientError> {
+        self.source.require_reconciliation().await?;
         let (name, site_id) = (&self.site.name, self.site.id);
         let read_cell = async |cell: &Client| {
             tokio::try_join!(
@@ -98,6 +99,15 @@ impl SiteMove {
         )?;
         let ((_, keys), directory, mut settings, source_configuration) = source;
         let ((_, target_keys), target_directory, target_settings, configuration) = target;
+        // A configuration that lacks the target removes an operator only from the source.
+        for (key, operator) in &configuration.operators {
+            if source_configuration.removed_operator_keys.contains(key)
+                && operator.role.can_change_site(site_id)
+            {
+                let (name, cell) = (operator.name.clone(), self.target.get_name_or_default());
+                return Err(InputError::RemovedOperatorInTarget { name, cell }.into());
+            }
+        }
         let mut commands = Vec::from_iter(sites.plan_site(&SiteDefinition {
             name: name.clone(),
             zone_names: self.site.zone_names.clone(),

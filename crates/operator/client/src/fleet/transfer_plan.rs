@@ -122,11 +122,12 @@ impl Destination<'_> {
         arrivals: &mut ChangePlan,
     ) -> Result<(), ClientError> {
         let (ids, versions): (Vec<_>, Vec<_>) = robots.into_iter().unzip();
-        let (mut robots, records, role, entry) = tokio::try_join!(
+        let (mut robots, records, role, entry, ()) = tokio::try_join!(
             source.read_stored_details(ids.clone()),
             self.cell.get_robots(&ids),
             self.cell.get_role(),
-            source.find_peer_cell(&self.cell)
+            source.find_peer_cell(&self.cell),
+            source.require_reconciliation()
         )?;
         if entry.is_none() && !source.can_register_cells().await? {
             for robot_id in &ids {

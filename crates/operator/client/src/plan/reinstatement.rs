@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use qlease_core::RobotId;
 use qlease_registry::{
-    Revocation, Revocations, RobotAction, RobotChange, RobotRecord, split_reason,
+    EntryError, Revocation, Revocations, RobotAction, RobotChange, RobotRecord, RobotStatus,
+    split_reason,
 };
 
 use crate::options::REVOCATION_READ_TIMEOUT;
@@ -22,10 +23,19 @@ impl Client {
     /// Returns the `robots` that no other revocation covers, and adds the others to `plan`.
     pub(super) async fn plan_reinstatement(
         &self,
-        robots: Vec<(RobotId, RobotRecord)>,
+        mut robots: Vec<(RobotId, RobotRecord)>,
         selector: &Selector,
         plan: &mut ChangePlan,
     ) -> Result<Vec<(RobotId, RobotRecord)>, ClientError> {
+        let is_revoked = |(_, record): &(RobotId, RobotRecord)| {
+            record.status == RobotStatus::Revoked && record.enrolment.is_some()
+        };
+        if robots.iter().any(is_revoked) && self.needs_reconciliation().await? {
+            for (robot_id, _) in robots.extract_if(.., |robot| is_revoked(robot)) {
+                let message = EntryError::UnreconciledCell.to_string();
+                plan.add_unapplied_id(&robot_id, UnappliedCause::Ineligible, message);
+            }
+        }
         let robot_revocations = if selector.revoked_by.is_empty() {
             self.get_revocations(&robots).await?
         } else {

@@ -559,3 +559,31 @@ async fn an_export_accepts_an_entry_without_signatures_only_if_it_is_inherited()
         .unwrap();
     assert_eq!(part.archive.unwrap().summary.unsigned_decision_count, 1);
 }
+
+/// The decisions bypass the client's preview, which has the same check.
+#[tokio::test]
+async fn r14_replicas_of_a_restored_cell_reject_a_reinstatement_before_the_reconciliation() {
+    let source = MockCluster::start().await;
+    source.enrol_robot("amr-1").await;
+    let peer = PeerCell {
+        cluster_id: qlease_core::ClusterId([7; 16]),
+        epoch: qlease_core::Epoch(0),
+        bundle_hash: Digest::ZERO,
+        sites: BTreeMap::new(),
+    };
+    change_configuration(&source, ConfigurationChange::SetPeerCells(vec![peer]));
+    let backup = Backup::create(&source, true).await;
+    let (target, robot_ids) = backup.start_cluster(2, false).await;
+    let reinstatement = Command::ChangeRobots(vec![RobotChange {
+        robot_id: robot_ids[0].clone(),
+        action: RobotAction::Reinstate {
+            expected_version: 2,
+        },
+    }]);
+    assert_eq!(
+        apply_command(&target, reinstatement.clone(), ""),
+        [Outcome::Rejected(EntryError::UnreconciledCell)]
+    );
+    assert!(apply_command(&target, Command::CompleteReconciliation, "")[0].is_applied());
+    assert!(apply_command(&target, reinstatement, "")[0].is_applied());
+}

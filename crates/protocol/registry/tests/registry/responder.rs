@@ -100,6 +100,7 @@ fn any_other_decision_of_a_responder_is_refused() {
         Command::RevokeJoinToken(token),
         Command::RetireRobotKeys(vec![digest]),
         Command::RetireReplicaKeys(vec![digest]),
+        Command::CompleteReconciliation,
     ]
     .map(|command| fixture.sign_command(RESPONDER, command));
     for signed in robot_decisions.iter().chain(&site_decisions) {

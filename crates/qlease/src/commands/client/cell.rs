@@ -6,6 +6,7 @@ use std::path::{self, PathBuf};
 use anyhow::{Context, ensure};
 use qlease_client::{ClientError, ClientOptions, Fleet, FleetChange, Proposal, Registration};
 use qlease_config::{CellConfig, CellName, ConfigFile, FleetConfig, HostAddress, OperatorConfig};
+use qlease_core::ClusterId;
 use serde_json::json;
 
 use super::fleet_session::FleetSession;
@@ -33,6 +34,9 @@ pub enum CellCommand {
         /// The site for robots that arrived after the backup [default: the cell's only one]
         #[arg(long, value_name = "NAME")]
         site: Option<String>,
+        /// A registered cluster that no longer exists; robots that had moved there stay in this cell
+        #[arg(long = "skip-cluster", value_name = "CLUSTER_ID", value_parser = parse_cluster_id)]
+        skipped_clusters: Vec<ClusterId>,
         #[command(flatten)]
         decision: DecisionArguments,
     },
@@ -81,8 +85,17 @@ pub async fn run_command(command: CellCommand, session: &SessionArguments) -> an
         CellCommand::Register(arguments) => {
             return register_cells(&arguments, &session.connect_fleet()?).await;
         }
-        CellCommand::Reconcile { site, decision } => {
-            return reconcile_moves(site.as_deref(), &decision, &session.connect_fleet()?).await;
+        CellCommand::Reconcile {
+            site,
+            skipped_clusters,
+            decision,
+        } => {
+            // A fleet omits an unselected cell whose files cannot be read.
+            for (name, cell) in FleetConfig::load(path)?.list_cells() {
+                (cell.read_newest_trust_bundle()).with_context(|| format!("cell {name}"))?;
+            }
+            let session = session.connect_fleet()?;
+            return reconcile_moves(site.as_deref(), &skipped_clusters, &decision, &session).await;
         }
         CellCommand::Add(arguments) => {
             FleetConfig::add_cell(path, &arguments.name, &arguments.create_config()?)?;
@@ -132,11 +145,17 @@ async fn register_cells(
 
 async fn reconcile_moves(
     site: Option<&str>,
+    skipped_clusters: &[ClusterId],
     decision: &DecisionArguments,
     session: &FleetSession,
 ) -> anyhow::Result<()> {
-    require_all_cells(session)?;
-    let moves = session.fleet.list_lost_moves(site).await?;
+    let moves = session
+        .fleet
+        .list_lost_moves(site, skipped_clusters)
+        .await?;
+    if skipped_clusters.is_empty() {
+        require_all_cells(session)?;
+    }
     let rows = moves.iter().map(|robot| match robot.has_departed {
         true => [
             robot.id.to_string(),
@@ -161,6 +180,10 @@ async fn reconcile_moves(
         count => format!("{table}\nRepeated {}.", format_count(count, "move")),
     });
     Ok(())
+}
+
+fn parse_cluster_id(text: &str) -> Result<ClusterId, &'static str> {
+    serde_json::from_value(text.into()).map_err(|_| "expected 32 hexadecimal digits")
 }
 
 /// Rejects the configuration for use on site, which would give an empty result.
