@@ -75,6 +75,8 @@ pub(crate) struct TrafficControl {
     /// When the oldest request since the latest reply of any gateway left.
     unanswered_since: Option<MonotonicTime>,
     unanswered_count: u32,
+    /// Whether that reply followed a retry, so that the primary may be dead.
+    was_retrying: bool,
 }
 
 impl TrafficControl {
@@ -95,6 +97,7 @@ impl TrafficControl {
             silence_delay: SILENCE_DELAY_INITIAL,
             unanswered_since: None,
             unanswered_count: 0,
+            was_retrying: false,
         }
     }
 
@@ -296,6 +299,9 @@ impl TrafficControl {
     /// Records a reply from any gateway. Returns whether it ends an outage.
     pub(crate) fn record_reply(&mut self) -> bool {
         let was_in_outage = self.is_in_outage();
+        if self.unanswered_count > 0 {
+            self.was_retrying = self.unanswered_count > 1;
+        }
         (self.unanswered_since, self.unanswered_count) = (None, 0);
         was_in_outage
     }
@@ -505,6 +511,20 @@ mod tests {
                 traffic.get_primary() == 0
             });
             assert_eq!(miss_count, Some(expected_miss_count));
+        }
+    }
+
+    #[test]
+    fn backup_gateway_lengthens_the_timers_only_after_a_retry() {
+        let (now, delay) = (MonotonicTime::ZERO, Duration::from_millis(200));
+        for (request_count, expected) in [(1, Duration::ZERO), (2, delay)] {
+            let mut traffic = create_traffic_control();
+            (0..request_count).for_each(|_| traffic.record_request(now));
+            traffic.record_reply();
+            traffic.record_round_trip(1, Duration::ZERO);
+            traffic.record_round_trip(1, delay);
+            traffic.raise_queue_delay(now, 1, QueueDelay::new(delay));
+            assert_eq!(traffic.get_queue_delay(), expected);
         }
     }
 

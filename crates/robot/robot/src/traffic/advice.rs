@@ -62,7 +62,6 @@ impl TrafficControl {
         }
         if gateway != self.get_primary() {
             self.shedding = self.shedding.min(advice.shedding);
-            // The primary may be dead.
             return self.raise_queue_delay(now, gateway, advice.queue_delay);
         }
         let mut others = self.open_gateways.iter().copied();
@@ -101,6 +100,10 @@ impl TrafficControl {
         gateway: usize,
         delay: QueueDelay,
     ) {
+        // A faulty backup could otherwise delay every retry.
+        if gateway != self.get_primary() && !self.was_retrying {
+            return;
+        }
         let delay_max = self
             .compute_supported_delay(now, gateway)
             .min(RENEWAL_BUDGET);
