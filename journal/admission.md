@@ -91,6 +91,7 @@ looked like the end of the overload. Scheduled renewals have uniform phases.
 | A robot polls its primary when only the backup reports a pending revocation | Distrust p99 in `incident`, worst of ten seeds | 438 ms | 199 ms |
 | The short timeout applies to a gateway that left a request unanswered, whatever its misses. Peers' requests had given the live gateway more misses than the dead one. | Leases that lapse after a gateway's death | 1 of 3 seeds | 0 of 5 |
 | A gateway checks six times, not once, whether the holders of a notice have left the other gateway | Distrust p99 with withheld notices, seed 2 | 1,106 ms | 684 ms |
+| After a backup's pending notice, the peer must send a new proof within 150 ms | The same, and with a dead gateway, seeds 1 to 3 | 640 to 877 ms | 324 to 553 ms |
 
 | Attempt | Result |
 |---|---|

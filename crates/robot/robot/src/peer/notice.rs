@@ -4,10 +4,12 @@
 //! anyway. Likewise, a robot withdraws its own lease only if every gateway claims its removal.
 //!
 //! A second gateway sends the notice too. If the peer then stays trusted, the two *dispute* its grant,
-//! and the robot renews early so that a header decides.
+//! and the robot renews early so that a header decides. A pending revocation has no header yet, so the peer
+//! must meanwhile send a new proof.
 
 use core::time::Duration;
 
+use qlease_core::session::Shedding;
 use qlease_core::{MonotonicTime, RobotId, SiteVersion, WallTime};
 
 use super::cache::GrantState;
@@ -26,6 +28,8 @@ const INCIDENT_DURATION: Duration = Duration::from_secs(10);
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 /// The time from a dispute to its renewal, in which an overtaken first notice can arrive.
 const DISPUTE_DELAY: Duration = Duration::from_millis(20);
+/// How long a peer stays trusted without a new proof after one gateway has reported its pending revocation.
+const CHALLENGE_TIMEOUT: Duration = Duration::from_millis(150);
 /// How long a pending revocation can wait for its paced block. No header can decide a dispute sooner.
 const BLOCK_DELAY: Duration = Duration::from_millis(280);
 /// The time between its renewals, while the gateways lack the certificate of the notice's version.
@@ -205,7 +209,13 @@ impl PeerSet {
             if was_trusted && now < neighbour.proof_deadline {
                 let disputed_at = now + BLOCK_DELAY * is_pending.into();
                 neighbour.disputed_at = Some(disputed_at);
-                self.needs_notice_poll |= is_pending;
+                if is_pending && context.traffic.get_shedding() < Shedding::ExtraSyncs {
+                    self.needs_notice_poll = true;
+                    // The short deadline makes a request due. A granted peer's answer lifts it.
+                    let deadline = now + CHALLENGE_TIMEOUT + 2 * context.traffic.get_queue_delay();
+                    neighbour.proof_deadline = neighbour.proof_deadline.min(deadline);
+                    self.dispute_timeout = self.dispute_timeout.min(neighbour.proof_deadline);
+                }
                 self.dispute_timeout = self.dispute_timeout.min(disputed_at + DISPUTE_DELAY);
             } else if was_trusted {
                 let is_incident = self
@@ -259,8 +269,18 @@ impl PeerSet {
 
     /// Returns whether a dispute needs a renewal, and sets the time of the next call.
     pub(crate) fn review_disputes(&mut self, context: &mut PeerContext<'_>) -> bool {
-        let now = context.now;
+        let (now, primary) = (context.now, context.traffic.get_primary());
+        let mut challenge_timeout = MonotonicTime::MAX;
         for neighbour in self.neighbours.iter_mut() {
+            if neighbour.is_challenged(primary) {
+                if now < neighbour.proof_deadline {
+                    challenge_timeout = challenge_timeout.min(neighbour.proof_deadline);
+                } else {
+                    // The primary has delivered neither a proof nor a notice.
+                    neighbour.disputed_at = None;
+                    context.traffic.record_fault(primary);
+                }
+            }
             let has_timed_out = |time: &mut MonotonicTime| {
                 *time + DISPUTE_TIMEOUT <= now && self.renewed_at < *time + DISPUTE_RETRY_INTERVAL
             };
@@ -299,7 +319,8 @@ impl PeerSet {
             None => MonotonicTime::MAX,
             Some(time) if now < time => time,
             Some(_) => now + DISPUTE_RETRY_INTERVAL,
-        };
+        }
+        .min(challenge_timeout);
         due_at.is_some_and(|time| time <= now)
     }
 
@@ -335,6 +356,14 @@ impl PeerSet {
 }
 
 impl Neighbour {
+    /// Returns whether a notice has shortened the trust that a contact's proof through `gateway` gives.
+    fn is_challenged(&self, gateway: usize) -> bool {
+        self.disputed_at.is_some()
+            && self.needs_proofs()
+            && (self.mailboxes.get(gateway))
+                .is_some_and(|mailbox| self.proof_deadline < mailbox.proof_deadline)
+    }
+
     /// Handles a header that removes the peer's grant after a notice.
     pub(super) fn confirm_removal(&mut self, context: &mut PeerContext<'_>) {
         let (now, primary) = (context.now, context.traffic.get_primary());

@@ -359,3 +359,23 @@ fn dispute_of_a_pending_notice_waits_for_its_block_and_outlasts_an_earlier_heade
     site.renew_lease(0);
     assert_eq!(site.review_disputes(0, 450), [300, 400]);
 }
+
+#[test]
+fn r12_pending_notice_of_a_backup_ends_trust_within_150_ms_unless_the_peer_answers() {
+    for is_peer_reachable in [true, false] {
+        let mut site = Site::with_trusted_pair(2);
+        let get_primary = |site: &Site| site.robots[0].renewal.channel.traffic.get_primary();
+        let primary = get_primary(&site);
+        site.filter = Box::new(move |_| is_peer_reachable);
+        site.deliver_pending_notice(1 - primary, 0);
+        for time_ms in 0..400 {
+            if is_peer_reachable || time_ms < 150 {
+                site.assert_trust(0, 1);
+            } else {
+                site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+            }
+            site.review_disputes(0, 1);
+        }
+        assert_eq!(get_primary(&site) == primary, is_peer_reachable);
+    }
+}
