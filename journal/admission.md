@@ -92,6 +92,7 @@ looked like the end of the overload. Scheduled renewals have uniform phases.
 | The short timeout applies to a gateway that left a request unanswered, whatever its misses. Peers' requests had given the live gateway more misses than the dead one. | Leases that lapse after a gateway's death | 1 of 3 seeds | 0 of 5 |
 | A gateway checks six times, not once, whether the holders of a notice have left the other gateway | Distrust p99 with withheld notices, seed 2 | 1,106 ms | 684 ms |
 | After a backup's pending notice, the peer must send a new proof within 150 ms | The same, and with a dead gateway, seeds 1 to 3 | 640 to 877 ms | 324 to 553 ms |
+| A retry to a restarted gateway ends the delay of its hello. It had waited up to 2 s, because the dead primary's session was still confirmed. | `gateway-failure`, degraded on the worst of seeds 1 to 3 | 0.11% | 0.009% |
 
 | Attempt | Result |
 |---|---|
@@ -119,6 +120,7 @@ looked like the end of the overload. Scheduled renewals have uniform phases.
   and their requests have 85% of the used airtime on 5% of the channel, 76% on 3% and 53% on 2%. Robots lack a lease for 0.2, 35 and 88% of the steady window.
 - **`failover-600` misses its target.** Its unannounced contacts take 35% of the channel, which is 85 to 95% busy before the failover. Finding the
   dead gateway adds about 30 points for a second, and the queue then sheds extra syncs, which delays every new contact. With 2 s of notice it has no degraded time.
+- A revoked robot that the live gateway denies polls a dead one every 30 ms for 1.4 s.
 - With a gateway that withholds notices, [one lost frame delays distrust](bugs/lost-notice-beside-withholding-gateway.md).
 - Two retry policies and the levels' thresholds remain. A robot cannot tell a loss from a queue within one round trip, so one policy would either miss P5
   under bursts of loss or feed queues. That was reasoned, and not measured again.

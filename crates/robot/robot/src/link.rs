@@ -289,6 +289,16 @@ impl LinkSession {
         }
     }
 
+    /// Ends the delay of a hello after the gateway's restart, apart from its backoff.
+    pub(crate) fn advance_hello(&mut self, now: MonotonicTime) {
+        let time = now.max(self.retry_time);
+        if let Some(pending_close) = &mut self.pending_close {
+            pending_close.hello_time = pending_close.hello_time.min(time);
+        } else if self.key.is_none() && self.pinned_key.is_some() {
+            self.due_time = self.due_time.min(time);
+        }
+    }
+
     /// Advances the session at its due time, and returns what to send.
     pub(crate) fn handle_timeout(
         &mut self,

@@ -300,10 +300,15 @@ impl TrafficControl {
     pub(crate) fn record_reply(&mut self) -> bool {
         let was_in_outage = self.is_in_outage();
         if self.unanswered_count > 0 {
-            self.was_retrying = self.unanswered_count > 1;
+            self.was_retrying = self.is_retrying();
         }
         (self.unanswered_since, self.unanswered_count) = (None, 0);
         was_in_outage
+    }
+
+    /// Returns whether a request and its retry are both unanswered.
+    pub(crate) fn is_retrying(&self) -> bool {
+        self.unanswered_count > 1
     }
 
     /// Returns whether every gateway has probably been out of reach, so that an extra sync is useless.
