@@ -18,6 +18,13 @@ fn is_dependency_allowed(source: &Path, target: &Path, is_dev_dependency: bool) 
         "qlease" if is_dev_dependency => &["testing"],
         "qlease" | "simulator" => &["crates"],
         "protocol" => &[],
+        // The proxy is a robot to gateways, and a client to replicas.
+        "proxy" => &[
+            "crates/protocol",
+            "crates/platform",
+            "crates/robot",
+            "crates/operator/client",
+        ],
         _ => &["crates/protocol", "crates/platform"],
     };
     source.parent() == target.parent()
