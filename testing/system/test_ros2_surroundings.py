@@ -112,7 +112,11 @@ def test_malformed_neighbours_slow_the_robot_and_are_reported(
 
     def count_slowed_robots() -> int:
         metrics = "".join(item.read_endpoint("metrics")[1] for item in shared_cluster.gateways)
-        lines = [line for line in metrics.splitlines() if 'reason="invalid_check"' in line]
+        lines = [
+            line
+            for line in metrics.splitlines()
+            if line.startswith("qlease_gateway_robots{") and 'reason="invalid_check"' in line
+        ]
         return sum(int(line.split()[-1]) for line in lines)
 
     wait_until(lambda: count_slowed_robots() == 0, "no robot is slowed", interval_s=0.5)
