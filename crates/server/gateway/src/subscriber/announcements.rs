@@ -47,6 +47,7 @@ impl Subscriber {
                 continue;
             }
             let is_new = log.find_version(now, index).is_none();
+            while log.0.pop_front_if(|(.., expiry)| *expiry <= now).is_some() {}
             if log.0.len() == INDEX_COUNT_MAX {
                 log.0.pop_front();
             }
