@@ -64,5 +64,9 @@ difference, so the boot still affects a fleet's traffic 10 s later.
 
 The comparison found [lookups that only real agents sent](cheaper-proofs.md). The second row is from after their removal.
 
+In those runs each side drew its own contacts, which [is too coarse for 40 agents](bugs/agent-comparison-used-different-contacts.md). The agents now repeat the simulator's
+meetings, revocations and robot IDs. With 40 agents at 50 Mbit/s on seeds 1 to 4, they sent 1% fewer to 6% more frames, and 5% fewer to 6% more bytes.
+The machine's load average was over 200.
+
 **In overload the two disagree.** At 12 Mbit/s, the key exchanges after the boot fill the channel on both sides, and the frame rates were 16 and 8.
 `tbf` is one queue for both directions, where the emulator has one for each station. I did not confirm that this is the cause.

@@ -22,11 +22,12 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (405)
+## Fixed (406)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
 - [Neighbours missed an admission that followed many label changes](admission-unseen-after-label-changes.md)
+- [The comparison with real agents used different contacts](agent-comparison-used-different-contacts.md)
 - [An agent that started without a quorum said `starting` without end](agent-started-without-quorum-says-starting.md)
 - [After `rules activate`, the alerts count replicas of 0.3.0 that follow no block](alerts-count-outdated-replicas.md)
 - [`robot approve` counts a robot that the token has already enrolled a second time](approve-counts-enrolled-robot-twice.md)

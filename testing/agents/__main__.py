@@ -14,11 +14,20 @@ from system.harness import Sandbox
 
 from agents import network, phases, upgrade
 from agents.deployment import Deployment
-from agents.fleet import NEIGHBOUR_COUNT, POOL_SIZE, Robot, run_contacts
+from agents.fleet import (
+    BOOT_SPREAD_S,
+    NEIGHBOUR_COUNT,
+    POOL_SIZE,
+    Robot,
+    Workload,
+    replay_meetings,
+    run_contacts,
+    run_planners,
+)
 from agents.phases import Figures
 
 CASES = ["direct", "shared-address", "nat", "isolated", "rate-limit"]
-FIRST_AGENT_PORT, FLOODER_ID, BOOT_SPREAD_S = 8000, "flooder", 2
+FIRST_AGENT_PORT, FLOODER_ID = 8000, "flooder"
 DEGRADED_PERCENT_MAX, REVOCATION_BOUND_MS, RESTART_SLOWDOWN_MAX_S = 0.1, 2500, 5
 # The emulator agrees if each of these figures is within the relative or the absolute tolerance.
 TOLERANCES = {
@@ -54,12 +63,16 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
-def create_fleet(deployment: Deployment, arguments: argparse.Namespace) -> list[Robot]:
+def create_fleet(
+    deployment: Deployment, arguments: argparse.Namespace, workload: Workload | None
+) -> list[Robot]:
     def get_address(index: int) -> tuple[str, int]:
         host_index = 0 if arguments.case == "shared-address" else index
         return str(network.ROBOT_HOSTS[1 + host_index]), FIRST_AGENT_PORT + index
 
-    robots = [Robot(f"amr-{index}", get_address(index)) for index in range(arguments.agents)]
+    # An ID determines the times of a robot's contact reports and of its epoch preview's download.
+    robot_ids = workload["robot_ids"] if workload else map("amr-{}".format, range(arguments.agents))
+    robots = [Robot(robot_id, get_address(index)) for index, robot_id in enumerate(robot_ids)]
     agents = {robot.robot_id: (robot.address, network.GATEWAY_ADDRESSES) for robot in robots}
     flood_host, flood_port = get_address(len(robots))
     proxies = [(flood_host, port) for _, port in network.GATEWAY_ADDRESSES]
@@ -71,7 +84,10 @@ def create_fleet(deployment: Deployment, arguments: argparse.Namespace) -> list[
 
 
 async def run_phases(
-    deployment: Deployment, robots: list[Robot], arguments: argparse.Namespace
+    deployment: Deployment,
+    robots: list[Robot],
+    arguments: argparse.Namespace,
+    workload: Workload | None,
 ) -> dict[str, Figures]:
     asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(len(robots)))
     results = {}
@@ -80,7 +96,12 @@ async def run_phases(
         results[name] = await phases.measure_phase(robots, phase, arguments.capacity_mbit_s)
         print_figures(name, results[name])
 
-    contacts = asyncio.create_task(run_contacts(robots, arguments.seed, arguments.begin_contacts))
+    planners = asyncio.create_task(run_planners(robots, arguments.seed, arguments.begin_contacts))
+    contacts = asyncio.create_task(
+        replay_meetings(robots, workload, phases.WARM_UP_S)
+        if workload
+        else run_contacts(robots, arguments.seed)
+    )
     await phases.start_agents(deployment, robots, BOOT_SPREAD_S / len(robots))
     await asyncio.sleep(phases.WARM_UP_S)
     await run_phase("steady", asyncio.sleep(phases.STEADY_S))
@@ -88,7 +109,8 @@ async def run_phases(
         for name, start_phase in upgrade.plan_phases(deployment, robots, binary):
             await run_phase(name, start_phase())
     else:
-        await run_phase("incident", phases.run_incident(deployment, robots))
+        await run_phase("incident", phases.run_incident(deployment, robots, workload))
+    planners.cancel()
     contacts.cancel()
     await asyncio.gather(*(robot.disconnect() for robot in robots))
     return results
@@ -98,14 +120,7 @@ def print_figures(name: str, figures: Figures) -> None:
     print(f"{name}:", ", ".join(f"{key}={value:.4g}" for key, value in figures.items()), flush=True)
 
 
-def iter_failures(
-    deployment: Deployment, results: dict[str, Figures], arguments: argparse.Namespace
-) -> Iterator[str]:
-    emulated = {}
-    if arguments.case == "rate-limit":
-        emulated = phases.emulate_phases(
-            deployment, arguments.agents, arguments.capacity_mbit_s, arguments.seed
-        )
+def iter_failures(results: dict[str, Figures], emulated: dict[str, Figures]) -> Iterator[str]:
     for name, figures in results.items():
         if figures["neighbour_count"] < NEIGHBOUR_COUNT / 2:
             yield f"{name}: robots checked fewer than half of their neighbours"
@@ -138,15 +153,21 @@ def run_case(sandbox: Sandbox, arguments: argparse.Namespace) -> list[str]:
         case "rate-limit":
             network.limit_channel(arguments.capacity_mbit_s)
     deployment = Deployment(sandbox, arguments.binary)
+    emulated: dict[str, Figures] = {}
+    workload = None
+    if arguments.case == "rate-limit":
+        emulated, workload = phases.emulate_phases(
+            deployment, arguments.agents, arguments.capacity_mbit_s, arguments.seed
+        )
     deployment.start_servers(is_previous_release=arguments.upgrade_to is not None)
-    robots = create_fleet(deployment, arguments)
+    robots = create_fleet(deployment, arguments, workload)
     if arguments.case == "rate-limit":
         phases.wait_for_new_chains()
-    results = asyncio.run(run_phases(deployment, robots, arguments))
+    results = asyncio.run(run_phases(deployment, robots, arguments, workload))
     failures = [f"{name} exited" for name in deployment.list_exited_processes()]
     for process in sandbox.processes:
         process.kill_process()
-    return [*failures, *iter_failures(deployment, results, arguments)]
+    return [*failures, *iter_failures(results, emulated)]
 
 
 def main() -> None:

@@ -7,6 +7,7 @@ import random
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
 from audit.recorder.deployment import format_address
 
@@ -15,6 +16,9 @@ from agents.deployment import ZONE, Address
 NEIGHBOUR_COUNT, POOL_SIZE, MEAN_CONTACT_S = 10, 22, 4.0
 CHECK_INTERVAL_S, CONTACT_GRACE_S, QUALIFYING_TIME_S = 0.1, 0.5, 2.5
 CHECK_LAG_MAX_S = 0.02
+BOOT_SPREAD_S = 2
+# The content of the simulator's `fleet.workload_file`.
+Workload = dict[str, list[Any]]
 
 
 def read_clock_s() -> float:
@@ -106,7 +110,17 @@ class Robot:
                 )
 
 
-async def run_contacts(robots: list[Robot], seed: int, begins_contacts: bool) -> None:
+async def run_planners(robots: list[Robot], seed: int, begins_contacts: bool) -> None:
+    generator = random.Random(seed)
+    await asyncio.gather(
+        *(
+            robot.run_planner(generator.uniform(0, CHECK_INTERVAL_S), begins_contacts)
+            for robot in robots
+        )
+    )
+
+
+async def run_contacts(robots: list[Robot], seed: int) -> None:
     """Let each robot meet the `POOL_SIZE` robots nearest to it on a ring, until cancelled."""
 
     async def run_pair(first: Robot, second: Robot) -> None:
@@ -124,18 +138,38 @@ async def run_contacts(robots: list[Robot], seed: int, begins_contacts: bool) ->
             await asyncio.sleep(generator.expovariate(1 / mean_separation_s))
 
     distances = range(1, POOL_SIZE // 2 + 1)
-    generator = random.Random(seed)
     await asyncio.gather(
-        *(
-            robot.run_planner(generator.uniform(0, CHECK_INTERVAL_S), begins_contacts)
-            for robot in robots
-        ),
         *(
             run_pair(robot, robots[index - distance])
             for index, robot in enumerate(robots)
             for distance in distances
-        ),
+        )
     )
+
+
+async def replay_meetings(robots: list[Robot], workload: Workload, warm_up_s: float) -> None:
+    """Repeat the meetings of the simulator's `workload`.
+
+    The meetings before its warm-up are timed from this call, and the others from the last boot.
+    """
+    events = sorted(
+        (meeting[key], change, *meeting["robots"])
+        for meeting in workload["meetings"]
+        for key, change in (("start_s", 1), ("end_s", -1))
+    )
+    # Overlapping meetings of a pair are one contact.
+    meeting_counts: Counter[tuple[int, int]] = Counter()
+    origin_s, is_booting = read_clock_s() + BOOT_SPREAD_S + warm_up_s, True
+    for time_s, change, first, second in events:
+        if is_booting and time_s >= -warm_up_s:
+            while (boot_s := max(robot.running_since_s for robot in robots)) == math.inf:
+                await asyncio.sleep(CHECK_INTERVAL_S)
+            origin_s, is_booting = boot_s + warm_up_s, False
+        await asyncio.sleep(origin_s + time_s - read_clock_s())
+        meeting_counts[first, second] += change
+        apply_change = set.add if meeting_counts[first, second] else set.remove
+        apply_change(robots[first].near_robots, robots[second])
+        apply_change(robots[second].near_robots, robots[first])
 
 
 async def count_checks(robots: list[Robot], counts: Counter[str]) -> None:

@@ -11,10 +11,12 @@ from pathlib import Path
 from agents import network
 from agents.deployment import SITE, Deployment
 from agents.fleet import (
+    BOOT_SPREAD_S,
     MEAN_CONTACT_S,
     NEIGHBOUR_COUNT,
     POOL_SIZE,
     Robot,
+    Workload,
     count_checks,
     read_clock_s,
 )
@@ -60,9 +62,13 @@ async def measure_phase(
     return figures | {"neighbour_count": counts["peer_checks"] / counts["eligible"]}
 
 
-async def run_incident(deployment: Deployment, robots: list[Robot]) -> Figures:
+async def run_incident(
+    deployment: Deployment, robots: list[Robot], workload: Workload | None
+) -> Figures:
     """Revoke `REVOKED_SHARE` of `robots` over `BURST_S`, each in a decision of its own."""
     targets = robots[:: round(1 / REVOKED_SHARE)]
+    if workload:
+        targets = [robots[decision["robot"]] for decision in workload["decisions"]]
     acknowledged_at_s: dict[str, float] = {}
 
     async def revoke_robot(index: int, robot: Robot) -> None:
@@ -98,13 +104,15 @@ async def start_agents(deployment: Deployment, robots: list[Robot], interval_s: 
 
 def emulate_phases(
     deployment: Deployment, robot_count: int, capacity_mbit_s: float, seed: int
-) -> dict[str, Figures]:
+) -> tuple[dict[str, Figures], Workload]:
     """Run `steady` and `incident` in the simulator, on a radio with only a capacity limit."""
     Path("scenario.toml").write_text(f"""\
 seed = {seed}
 duration_s = {STEADY_S + INCIDENT_S}
 sites = [{{ name = "{SITE}", robot_count = {robot_count}, zone_count = 1 }}]
+fleet.boot_spread_s = {BOOT_SPREAD_S}
 fleet.warm_up_s = {WARM_UP_S}
+fleet.workload_file = "workload.json"
 windows = [
   {{ name = "steady", from_s = 0, to_s = {STEADY_S} }},
   {{ name = "incident", from_s = {STEADY_S}, to_s = {STEADY_S + INCIDENT_S} }},
@@ -137,4 +145,6 @@ count = {round(robot_count * REVOKED_SHARE)}
         "degraded_percent",
         "conservative_percent",
     )
-    return {name: {key: window[key] for key in keys} for name, window in report["windows"].items()}
+    windows = report["windows"].items()
+    figures = {name: {key: window[key] for key in keys} for name, window in windows}
+    return figures, json.loads(Path("workload.json").read_text())

@@ -23,7 +23,7 @@ def plan_phases(
         ("first replica", partial(run_with_decisions, deployment, restart_first_replica)),
         ("joint restart", partial(run_with_decisions, deployment, partial(restart_others, robots))),
         ("after the restart", partial(asyncio.sleep, STEADY_S)),
-        ("incident", partial(run_incident, deployment, robots)),
+        ("incident", partial(run_incident, deployment, robots, None)),
         ("upgraded", partial(verify_backups, deployment, "after")),
     ]
 

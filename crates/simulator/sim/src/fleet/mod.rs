@@ -26,6 +26,7 @@ mod storage;
 mod timers;
 mod virtual_fleet;
 mod worker;
+mod workload_file;
 
 use std::io;
 use std::net::SocketAddr;
@@ -128,6 +129,9 @@ impl FleetState {
         eligibility: Arc<Eligibility>,
         directory: Directory,
     ) -> io::Result<Arc<Self>> {
+        if let Some(path) = &world.get_scenario().fleet.workload_file {
+            workload_file::write_workload(path, &world)?;
+        }
         let frame_log_file = world.get_scenario().fleet.frame_log_file.as_deref();
         Ok(Arc::new(Self {
             frame_log: frame_log_file.map(FrameLog::create).transpose()?,

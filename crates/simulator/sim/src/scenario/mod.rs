@@ -261,6 +261,8 @@ pub struct FleetSettings {
     pub iteration_ms: f64,
     /// Gets a line of JSON for each unicast frame on the emulated radio.
     pub frame_log_file: Option<std::path::PathBuf>,
+    /// Gets the robots' IDs, their meetings and the planned decisions, as JSON.
+    pub workload_file: Option<std::path::PathBuf>,
 }
 
 impl Default for FleetSettings {
@@ -273,6 +275,7 @@ impl Default for FleetSettings {
             gateways_per_robot: GATEWAY_COUNT_MAX as u8,
             iteration_ms: 0.5,
             frame_log_file: None,
+            workload_file: None,
         }
     }
 }
