@@ -127,13 +127,13 @@
       run_once: true
       when: qlease_robot_group is defined
 
-    # A reinstatement of such an ID would lift a revocation in its new cell.
-    - name: Remove the robots that have left from the unconfirmed ones
+    # A reinstatement of such an ID would lift a revocation in its new cell, or that of its reconciliation.
+    - name: Remove the robots that have moved from the unconfirmed ones
       ansible.builtin.lineinfile:
         path: "{{ qlease_unconfirmed_file }}"
         regexp: "^{{ item.id | regex_escape }}$"
         state: absent
-      loop: "{{ qlease_reconciliation.stdout | from_json | selectattr('has_departed') | list if qlease_reconciliation.rc | default(1) == 0 else [] }}"
+      loop: "{{ qlease_reconciliation.stdout | from_json if qlease_reconciliation.rc | default(1) == 0 else [] }}"
       delegate_to: localhost
       run_once: true
 

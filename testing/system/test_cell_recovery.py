@@ -162,3 +162,26 @@ def test_reconciliation_follows_a_move_between_two_other_cells(sandbox: Sandbox)
     cells.run_qlease("cell reconcile --cell east --yes")
     cells.run_qlease("decision resend")
     assert east.get_robot_statuses() == {"finished": "revoked", "unfinished": "active"}
+
+
+def test_robot_that_returned_changed_is_not_restored_from_the_backup(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    south, new_key_hash = cells["south"], "ab" * 32
+    south.import_robots(["ending", "rekeyed", "revoked", "unchanged"])
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot move --site south --to-site north --to-zone dock")
+    cells.submit_change("robot set-end ending --until 90d")
+    cells.submit_change("robot rotate-key rekeyed --key-hash", new_key_hash)
+    cells.submit_change("robot revoke revoked")
+    (expected,) = cells.read_json("robot list ending")
+    cells.submit_change("robot move --site north --to-site south --to-zone dock")
+    restore_cell(south, "south.archive")
+
+    moves = cells.read_json("cell reconcile --cell south --yes")
+    assert [move["id"] for move in moves] == ["ending", "rekeyed", "revoked"]
+    ending, rekeyed, *_ = robots = south.read_json("robot list")
+    assert [robot["status"] for robot in robots] == ["revoked", "revoked", "revoked", "active"]
+    assert (ending["until"], rekeyed["key_hash"]) == (expected["until"], new_key_hash)
+    cells.submit_change("robot set-end unchanged --until 1d")
+    assert cells.read_json("cell reconcile --cell south --yes") == []

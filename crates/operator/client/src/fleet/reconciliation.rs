@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use qlease_config::CellName;
 use qlease_core::{ClusterId, RobotId, SiteId};
 use qlease_registry::{
-    Arrival, Command, RobotAction, RobotChange, RobotDetails, RobotFilter, RobotStatus, Transfer,
+    Arrival, Command, RobotAction, RobotChange, RobotDetails, RobotFilter, RobotStatus,
+    SiteRelation, Transfer,
 };
 use serde::Serialize;
 
@@ -48,19 +49,13 @@ impl Fleet {
         skipped_clusters: &[ClusterId],
     ) -> Result<Vec<LostMove>, ClientError> {
         let cell = self.get_only_cell()?;
-        let restores = cell.get_lineage().await?.restores;
-        let former_ids =
-            BTreeSet::from_iter(restores.iter().map(|restore| restore.source_cluster_id));
-        if former_ids.is_empty() {
+        let lineage = cell.get_lineage().await?;
+        let Some(backup_head) = lineage.restores.last().map(|restore| restore.source_head) else {
             return Ok(Vec::new());
-        }
-        let cell_names = self.map_cluster_ids().await?;
-        for peer in cell.get_peer_cells().await? {
-            let cluster_id = peer.cluster_id;
-            if !cell_names.contains_key(&cluster_id) && !skipped_clusters.contains(&cluster_id) {
-                return Err(InputError::UnconfiguredPeer(cluster_id).into());
-            }
-        }
+        };
+        let former_ids =
+            BTreeSet::from_iter((lineage.restores.iter()).map(|restore| restore.source_cluster_id));
+        let cell_names = self.map_cluster_ids(skipped_clusters).await?;
         let own_robots = cell.list_robots(&RobotFilter::default()).await?.into_iter();
         let own_ids =
             Vec::from_iter(own_robots.filter_map(|(id, record)| record.enrolment.map(|_| id)));
@@ -123,13 +118,21 @@ impl Fleet {
             let source = (records.iter())
                 .filter(|other| other.has_departed() && former_ids.contains(&other.transfer.peer))
                 .max_by_key(|other| other.transfer.target_version);
+            // A key that an operator has given the robot since the restore is newer than the move's.
+            let has_backup_key = !lineage.is_reconciled()
+                && own.facts.trust_restored_sequence <= backup_head.sequence;
             let (has_departed, other, actions) = match (owner, source) {
                 (Some(owner), _) => (true, owner, plan_departure(&own, owner, &former_ids)),
-                (None, Some(source)) if is_arrival_lost(&own, source) => (
-                    false,
-                    source,
-                    plan_arrival(&own, source, cell.select_site_id(site, &own).await?),
-                ),
+                (None, Some(source))
+                    if is_arrival_lost(&own, source)
+                        || has_backup_key && has_returned_changed(&own, source) =>
+                {
+                    (
+                        false,
+                        source,
+                        plan_arrival(&own, source, cell.select_site_id(site, &own).await?),
+                    )
+                }
                 _ => continue,
             };
             let other_cell = other.cell.get_name_or_default();
@@ -143,14 +146,24 @@ impl Fleet {
         Ok(moves)
     }
 
-    /// Maps the present and the former cluster IDs of the unselected cells to their names.
-    async fn map_cluster_ids(&self) -> Result<BTreeMap<ClusterId, CellName>, ClientError> {
+    /// Maps the present and the former cluster IDs of the unselected cells to their names. Fails if that
+    /// omits a cluster that the selected cell has registered, other than `skipped_clusters`.
+    async fn map_cluster_ids(
+        &self,
+        skipped_clusters: &[ClusterId],
+    ) -> Result<BTreeMap<ClusterId, CellName>, ClientError> {
         let lineages = collect_results(&self.other_cells, Client::get_lineage, |_, _| None).await;
         let mut names = BTreeMap::new();
         for (cell, lineage) in lineages.require_all()? {
             let former_ids = (lineage.restores.iter()).map(|restore| restore.source_cluster_id);
             let cluster_ids = former_ids.chain([cell.get_cluster_id()]);
             names.extend(cluster_ids.map(|cluster_id| (cluster_id, cell.get_name_or_default())));
+        }
+        for peer in self.get_only_cell()?.get_peer_cells().await? {
+            let cluster_id = peer.cluster_id;
+            if !names.contains_key(&cluster_id) && !skipped_clusters.contains(&cluster_id) {
+                return Err(InputError::UnconfiguredPeer(cluster_id).into());
+            }
         }
         Ok(names)
     }
@@ -298,19 +311,56 @@ fn plan_departure(
 
 /// Returns whether the restored cell's record `own` precedes the activation of the move from `source`.
 fn is_arrival_lost(own: &RobotDetails, source: &MovedRecord) -> bool {
+    let is_same_move =
+        (own.facts.transfer.as_ref()).is_some_and(|transfer| transfer.id == source.transfer.id);
     match own.record.status {
-        RobotStatus::Incoming => {
-            (own.facts.transfer.as_ref()).is_some_and(|transfer| transfer.id == source.transfer.id)
-        }
+        RobotStatus::Incoming => is_same_move,
         RobotStatus::Unenrolled | RobotStatus::Departed => {
-            own.record.version <= source.transfer.target_version
+            is_same_move || own.record.version <= source.transfer.target_version
         }
         _ => false,
     }
 }
 
+/// Returns whether the robot that the backup has as `own` has left and returned from `source`, either
+/// revoked or with another key, end or proxied mark.
+fn has_returned_changed(own: &RobotDetails, source: &MovedRecord) -> bool {
+    let (Some(enrolment), transfer) = (&own.record.enrolment, &source.transfer) else {
+        return false;
+    };
+    let has_returned = match &own.facts.transfer {
+        Some(arrival) => {
+            arrival.origin == transfer.origin && arrival.target_version < transfer.target_version
+        }
+        // Otherwise `source` is of an earlier robot, whose ID was released.
+        None => {
+            transfer.origin == enrolment.key_hash || own.record.version <= transfer.target_version
+        }
+    };
+    let facts = &source.details.facts;
+    let was_revoked = (facts.former_sites.last())
+        .is_some_and(|site| site.relation == SiteRelation::LeftUntrusted);
+    has_returned
+        && own.record.status != RobotStatus::Incoming
+        && (was_revoked
+            || transfer.key_hash != enrolment.key_hash
+            || facts.departure_terms != enrolment.terms.clone().retain_zone_ends(|_| false))
+}
+
 fn plan_arrival(own: &RobotDetails, source: &MovedRecord, site_id: SiteId) -> Vec<RobotAction> {
     let (mut expected_version, mut actions) = (own.record.version, Vec::new());
+    if matches!(
+        own.record.status,
+        RobotStatus::Active | RobotStatus::Revoked
+    ) {
+        actions.push(RobotAction::Depart(Box::new(Transfer {
+            peer: source.cell.get_cluster_id(),
+            source_version: expected_version,
+            target_version: 0,
+            ..source.transfer.clone()
+        })));
+        expected_version += 1;
+    }
     if own.record.status != RobotStatus::Incoming {
         actions.push(RobotAction::Receive(Box::new(Arrival {
             expected_version,
