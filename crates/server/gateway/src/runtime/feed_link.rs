@@ -33,6 +33,9 @@ const PROCESSING_COST_FACTOR: u32 = 10;
 /// The burst allowance of one replica: 0.5 s of processing.
 const PROCESSING_CAPACITY: Duration = Duration::from_secs(5);
 
+/// The most time charged for one message, so that a pause of the gateway throttles no replica.
+const PROCESSING_DURATION_MAX: Duration = Duration::from_millis(50);
+
 /// A request detects a dead connection within seconds. One is sent at this interval while a feed on
 /// TCP is silent, and otherwise often enough to keep the kernel's keepalive from starting.
 const SILENT_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
@@ -170,9 +173,10 @@ impl FeedLink {
         }
     }
 
-    /// Charges the processing of one event, which began at `start_time` and took `duration` of CPU time.
-    pub(super) fn charge_processing(&self, start_time: MonotonicTime, duration: Duration) {
-        let cost = PROCESSING_COST_FACTOR * duration;
+    /// Charges the processing of one event, which began at `start_time` and has just ended.
+    pub(super) fn charge_processing(&self, start_time: MonotonicTime) {
+        let duration = read_monotonic_time().saturating_duration_since(start_time);
+        let cost = PROCESSING_COST_FACTOR * duration.min(PROCESSING_DURATION_MAX);
         self.processing_budget
             .send_modify(|budget| budget.charge_cost(start_time, cost));
     }

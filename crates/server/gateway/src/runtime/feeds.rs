@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::time::{ClockId, clock_gettime};
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
@@ -23,10 +22,6 @@ use crate::subscriber::{FeedState, Subscriber};
 /// waits behind at most this many messages of a flooding replica.
 const EVENT_COUNT_MAX: usize = 8;
 
-/// After a longer wait for the catalog's lock, publications are collected for as long again.
-const LOCK_WAIT_MAX: Duration = Duration::from_millis(2);
-const PUBLICATION_DELAY_MAX: Duration = Duration::from_millis(100);
-
 /// The shortest interval between warnings about one replica's messages.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -45,8 +40,6 @@ struct FeedDriver {
     event_sender: mpsc::Sender<(ReplicaId, FeedInput)>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
-    /// Until when publications are collected.
-    publication_time: Option<MonotonicTime>,
 }
 
 /// Runs `subscriber` until the future is dropped, which also stops the `workers`.
@@ -71,7 +64,6 @@ pub(super) async fn run_feeds(
         event_sender,
         shared,
         workers,
-        publication_time: None,
     };
     loop {
         // R11: nothing of a new replica or suite is published before this.
@@ -84,9 +76,6 @@ pub(super) async fn run_feeds(
         driver.flush_outputs(now);
         let timeout = driver
             .poll_timeout(now)
-            .into_iter()
-            .chain(driver.publication_time)
-            .min()
             .map(|deadline| deadline.saturating_duration_since(now));
         tokio::select! {
             Some((replica, event)) = events.recv() => {
@@ -106,7 +95,6 @@ impl FeedDriver {
             return;
         };
         link.record_event(now, &event);
-        let initial_cpu_time = read_thread_cpu_time();
         let result = match event {
             FeedInput::Frame(size, message) => {
                 self.subscriber.handle_frame(now, replica, size, message)
@@ -129,7 +117,7 @@ impl FeedDriver {
                 Ok(())
             }
         };
-        link.charge_processing(now, read_thread_cpu_time().saturating_sub(initial_cpu_time));
+        link.charge_processing(now);
         if let Err(error) = result {
             self.report_error(now, error.get_faulty_replica().unwrap_or(replica), &error);
         }
@@ -234,22 +222,12 @@ impl FeedDriver {
                 link.send_request(now, &self.subscriber.get_settings_request(replica));
             }
         }
-        self.publication_time.take_if(|time| *time <= now);
-        if self.publication_time.is_some() {
-            return;
-        }
         let mut publications = std::iter::from_fn(|| self.subscriber.poll_publication()).peekable();
         if publications.peek().is_none() {
             return;
         }
         let mut has_work_for_responders = false;
         let mut catalog = self.shared.catalog.write();
-        // Without enough CPU time, the lock waits until every UDP thread has run. One wait for each event
-        // would leave the feeds ever further behind.
-        let locked_at = read_monotonic_time();
-        let lock_wait = locked_at.saturating_duration_since(now);
-        self.publication_time =
-            (lock_wait > LOCK_WAIT_MAX).then(|| locked_at + lock_wait.min(PUBLICATION_DELAY_MAX));
         for publication in publications {
             has_work_for_responders |= matches!(
                 publication,
@@ -266,11 +244,6 @@ impl FeedDriver {
             self.workers.iter().for_each(WorkerHandle::wake);
         }
     }
-}
-
-/// Unlike the elapsed time, it does not grow while the UDP threads have the core.
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 fn set_if_changed<T: Copy + PartialEq>(sender: &watch::Sender<T>, value: T) {

@@ -20,9 +20,9 @@ mod worker;
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use qlease_clock::read_monotonic_time;
 use qlease_config::{ConfigError, GatewayConfig, read_signing_key};
 use qlease_core::bundle::REPLICA_COUNT_MAX;
@@ -132,7 +132,7 @@ fn read_files(config: &GatewayConfig) -> Result<(StartupReport, SigningKey), Run
 /// The state that the threads share.
 #[derive(Debug)]
 struct Shared {
-    catalog: RwLock<Catalog>,
+    catalog: CatalogLock,
     /// The epoch of `catalog`, for the tasks that serve replicas' signatures.
     epoch: watch::Sender<Epoch>,
     /// Whether each replica's feed is connected.
@@ -141,6 +141,21 @@ struct Shared {
     contact_store_status: watch::Sender<contacts::StoreStatus>,
     storage_failures: Mutex<StorageFailures>,
     metrics: Metrics,
+}
+
+/// The lock of `parking_lot` yields before it waits. On a full core each yield forfeits a time slice, so the feeds
+/// would fall ever further behind (`journal/gateway-overload.md`).
+#[derive(Debug)]
+struct CatalogLock(RwLock<Catalog>);
+
+impl CatalogLock {
+    fn read(&self) -> RwLockReadGuard<'_, Catalog> {
+        self.0.read().expect("a writer's panic stops the gateway")
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Catalog> {
+        self.0.write().expect("a writer's panic stops the gateway")
+    }
 }
 
 /// Which contents of the state directory cannot be stored.
@@ -202,7 +217,7 @@ impl Server {
         let mut status_table = create_status_table(config, key, seed);
         status_table.sessions.listen_ip = Some(local_address.ip());
         let shared = Arc::new(Shared {
-            catalog: RwLock::new(Catalog::new(site, &bundle, seed)),
+            catalog: CatalogLock(RwLock::new(Catalog::new(site, &bundle, seed))),
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
             status_table: Arc::new(status_table),
