@@ -12,7 +12,6 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Seeds of the short uplink queue | 28, and 1 to 200 | 28, 1 and 2 | An expected failure stopped at its first miss. The passing test covers few of its seeds. |
 | Seeds of the slow radio | 1 to 30, until the first miss | 1 to 10 with ML-DSA, and 4803 and 5001 with the whole fleet | All 30 passed once. The default suite runs only seeds 1 to 3. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
-| `large-site` | 5,000 robots for each gateway core; robot threads wake every 0.5 ms | 3,750; every 2 ms | The site has three times the robots, so its figures do not compare with the old ones. |
 | The `--control` runs of the converted scripts* | Repeated a test without its trigger | Deleted | No run shows that the trigger alone causes a failure. |
 | The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 

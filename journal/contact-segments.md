@@ -36,5 +36,14 @@ the file of 0.4.0 took 82 s, during which a query scans that file and can time o
 
 ## Which sites a query asks
 
-Asking only the subject's site would miss a robot that was carried to another, which an earlier bug showed. So other sites are still asked,
-but they read one bucket of each segment and send an empty list unless it has a contact.
+Every configured site is asked. Those other than the subject's read one bucket of each segment, and send an empty list unless it has a contact.
+No smaller set can be right. If a suspect stands in another warehouse, it has no session there, and only that site's gateways hold the witnesses' reports.
+
+| Source of the set | Contact that it loses |
+|---|---|
+| The registry's history of the subject | A robot that was moved on paper only, or delivered to the wrong site. That was [a bug](bugs/contacts-omit-robots-of-other-site.md), and has a test. |
+| The subject's own reports | All of a stolen or switched-off robot. A suspect's word cannot bound the search for it. |
+| Gateways publish a filter of the foreign IDs that their robots sensed | Those since the last publication, and all of a gateway whose uplink was down. To exclude both, the client needs a fresh statement from each gateway, which is the present query. |
+| Gateways tell the subject's site about a foreign ID | A gateway cannot map a hash to a site, because it may not read other sites. A lost message would look like no contact. |
+
+The last two also put data from untrusted gateways into a shared place, where one site could flood the others. None was built.

@@ -181,6 +181,29 @@ def test_removal_notice_arrives_although_name_has_an_unused_ipv6_address(cluster
     assert max(remaining_times_s) >= 0.1
 
 
+def test_restarted_agent_takes_no_notice_from_other_keys_at_its_gateways(site: Cluster) -> None:
+    def measure_revocations(count: int) -> float:
+        remaining_times_s = []
+        for _ in range(count):
+            wait_for_full_speed([agent], 3)
+            remaining_times_s.append(measure_revocation(site, agent))
+            site.submit_change("robot reinstate", agent.robot_id)
+        return max(remaining_times_s)
+
+    (agent,) = start_fleet(site, 1)
+    agent.stop_process()
+    # With the other's key, each gateway is a stranger to the robot.
+    for gateway, other in zip(site.gateways, reversed(site.gateways), strict=True):
+        update_config(gateway.config_file, key_file=str(other.directory / "gateway.key"))
+        gateway.restart_process()
+    agent.start_process()
+    assert measure_revocations(2) < 0.1
+    agent.stop_process()
+    (agent.state_directory / "gateway-pins.bin").unlink()
+    agent.start_process()
+    assert measure_revocations(3) >= 0.1
+
+
 def test_explanation_uses_report_behind_shared_name(cluster: Cluster) -> None:
     """One of the two addresses of the name has no gateway."""
     (gateway,) = cluster.start_gateways(1)

@@ -44,6 +44,25 @@ fn approaching_robots_are_introduced_with_their_grants_until_one_is_removed() {
 }
 
 #[test]
+fn robot_whose_syncs_no_gateway_forwards_is_asked_for_copies_if_the_site_has_poses() {
+    let mut fleet = ScriptedFleet::with_primary(2);
+    for (delay_ms, has_pose, expected) in [
+        (3000, false, &[][..]),
+        (0, true, &["1: CopyRequest"]),
+        (2900, true, &[]),
+        (100, true, &["1: CopyRequest"]),
+    ] {
+        fleet.run_timers(delay_ms);
+        if has_pose {
+            send_pose(&mut fleet, 0, [0.0; 2], &[]);
+        }
+        fleet.take_deliveries(0);
+        (0..2).for_each(|robot| _ = fleet.send_items(robot, []));
+        fleet.assert_deliveries(0, expected);
+    }
+}
+
+#[test]
 fn reply_waits_up_to_40_ms_for_a_neighbours_pose_and_a_later_one_is_pushed() {
     let mut fleet = ScriptedFleet::with_primary(2);
     send_pose(&mut fleet, 0, [0.0; 2], &[1]);
