@@ -4,6 +4,7 @@
 //! the gateways do the same work as for a real fleet.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::IoSlice;
 use std::net::{IpAddr, Ipv4Addr, UdpSocket};
 use std::os::fd::AsRawFd;
@@ -16,8 +17,8 @@ use qlease_clock::read_wall_time;
 use qlease_config::UdpConfig;
 use qlease_core::radio::{Cookie, GatewayMessage};
 use qlease_core::session::{
-    DeliveredProof, DeliveryItem, ProofItem, ProofKind, ProofStamp, SYNC_PERIOD_MAX, SessionReply,
-    SessionRequest, Sync, SyncKind, decode_unverified_reply,
+    DeliveredProof, DeliveryItem, PeerName, ProofItem, ProofKind, ProofStamp, SYNC_PERIOD_MAX,
+    SessionReply, SessionRequest, Sync, SyncKind, decode_unverified_reply,
 };
 use qlease_core::timing::RENEWAL_BUDGET;
 use qlease_core::{DatagramType, Timing, WallTime};
@@ -71,6 +72,25 @@ struct RobotState {
     due_time: Option<WallTime>,
     fragment_count: u8,
     set_sequence: u32,
+    /// Digests of the latest delivered proofs, because a reply can repeat those of a push.
+    recent_proofs: [[u32; 32]; 2],
+    proof_count: usize,
+}
+
+impl RobotState {
+    /// Records a delivered proof, and returns whether it is new.
+    fn record_proof(&mut self, peer: &PeerName, stamp: ProofStamp, kind: ProofKind) -> bool {
+        let digest = BuildHasherDefault::<DefaultHasher>::default().hash_one((
+            peer,
+            stamp.nonce,
+            kind as u8,
+        )) as u32;
+        let recent = self.recent_proofs.as_flattened_mut();
+        let is_new = !recent.contains(&digest);
+        recent[self.proof_count % recent.len()] = digest;
+        self.proof_count += 1;
+        is_new
+    }
 }
 
 /// Runs each generator on its own thread against `targets` in rotation, and merges the results.
@@ -413,7 +433,9 @@ impl Generator {
                         stamp,
                         answers,
                     )?;
-                } else if let Some(age) = compute_stamp_age(stamp, now) {
+                } else if let Some(age) = compute_stamp_age(stamp, now)
+                    && robot.record_proof(&peer, stamp, proof.kind)
+                {
                     let allowance = SYNC_PERIOD_MAX * u32::from(proof.kind == ProofKind::Refresh);
                     self.proof_measurement
                         .record_latency(age.saturating_sub(allowance));
