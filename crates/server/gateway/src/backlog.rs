@@ -141,7 +141,7 @@ impl Backlog {
         now: MonotonicTime,
         count_max: usize,
     ) -> Vec<QueuedDatagram> {
-        let age_max = match now < self.overloaded_until {
+        let age_max = match self.is_overloaded(now) {
             true => RENEWAL_BUDGET,
             false => SYNC_PERIOD_MAX,
         };
@@ -174,9 +174,13 @@ impl Backlog {
         std::mem::take(&mut self.shed_count)
     }
 
+    pub(crate) fn is_overloaded(&self, now: MonotonicTime) -> bool {
+        now < self.overloaded_until
+    }
+
     /// Returns whether renewals need the time that pushes would take.
     pub(crate) fn sheds_pushes(&self, now: MonotonicTime) -> bool {
-        now < self.overloaded_until
+        self.is_overloaded(now)
             && self.queues[Priority::Renewal as usize].compute_delay(now) > LATE_DELAY
     }
 
@@ -185,7 +189,7 @@ impl Backlog {
         let delay = own_delay.max(self.compute_peak_delay(now));
         // The latest late batch has set `overloaded_until`.
         let is_late = now + (OVERLOAD_END_DELAY - LATE_DELAY) < self.overloaded_until;
-        let shedding = match now < self.overloaded_until {
+        let shedding = match self.is_overloaded(now) {
             true if is_late => Shedding::ExtraSyncs,
             false if delay <= LATE_DELAY => return RadioAdvice::default(),
             // Retries then do not count as outages of the radio.
@@ -205,7 +209,7 @@ impl Backlog {
             return false;
         }
         let is_lasting = *self.late_since.get_or_insert(now) + OVERLOAD_ONSET_DELAY <= now;
-        if (is_lasting || now < self.overloaded_until)
+        if (is_lasting || self.is_overloaded(now))
             && delays.iter().any(|&delay| delay > OVERLOAD_DELAY)
         {
             self.overloaded_until = now + OVERLOAD_END_DELAY;

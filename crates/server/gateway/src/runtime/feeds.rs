@@ -22,6 +22,10 @@ use crate::subscriber::{FeedState, Subscriber};
 /// waits behind at most this many messages of a flooding replica.
 const EVENT_COUNT_MAX: usize = 8;
 
+/// After a longer wait for the catalog's lock, publications are collected for as long again.
+const LOCK_WAIT_MAX: Duration = Duration::from_millis(2);
+const PUBLICATION_DELAY_MAX: Duration = Duration::from_millis(100);
+
 /// The shortest interval between warnings about one replica's messages.
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -40,6 +44,8 @@ struct FeedDriver {
     event_sender: mpsc::Sender<(ReplicaId, FeedInput)>,
     shared: Arc<Shared>,
     workers: Vec<WorkerHandle>,
+    /// Until when publications are collected.
+    publication_time: Option<MonotonicTime>,
 }
 
 /// Runs `subscriber` until the future is dropped, which also stops the `workers`.
@@ -64,6 +70,7 @@ pub(super) async fn run_feeds(
         event_sender,
         shared,
         workers,
+        publication_time: None,
     };
     loop {
         // R11: nothing of a new replica or suite is published before this.
@@ -76,6 +83,9 @@ pub(super) async fn run_feeds(
         driver.flush_outputs(now);
         let timeout = driver
             .poll_timeout(now)
+            .into_iter()
+            .chain(driver.publication_time)
+            .min()
             .map(|deadline| deadline.saturating_duration_since(now));
         tokio::select! {
             Some((replica, event)) = events.recv() => {
@@ -222,12 +232,22 @@ impl FeedDriver {
                 link.send_request(now, &self.subscriber.get_settings_request(replica));
             }
         }
+        self.publication_time.take_if(|time| *time <= now);
+        if self.publication_time.is_some() {
+            return;
+        }
         let mut publications = std::iter::from_fn(|| self.subscriber.poll_publication()).peekable();
         if publications.peek().is_none() {
             return;
         }
         let mut has_work_for_responders = false;
         let mut catalog = self.shared.catalog.write();
+        // Without enough CPU time, the lock waits until every UDP thread has run. One wait for each event
+        // would leave the feeds ever further behind.
+        let locked_at = read_monotonic_time();
+        let lock_wait = locked_at.saturating_duration_since(now);
+        self.publication_time =
+            (lock_wait > LOCK_WAIT_MAX).then(|| locked_at + lock_wait.min(PUBLICATION_DELAY_MAX));
         for publication in publications {
             has_work_for_responders |= matches!(
                 publication,

@@ -143,8 +143,8 @@ struct Shared {
     metrics: Metrics,
 }
 
-/// The lock of `parking_lot` yields before it waits. On a full core each yield forfeits a time slice, so the feeds
-/// would fall ever further behind (`journal/gateway-overload.md`).
+/// The lock of `parking_lot` yields before it waits. On a full core each yield costs the feeds a time slice of
+/// every UDP thread (`journal/gateway-overload.md`).
 #[derive(Debug)]
 struct CatalogLock(RwLock<Catalog>);
 

@@ -29,6 +29,10 @@ const COALESCING_DELAY: Duration = Duration::from_micros(500);
 /// The most batches that are read for each that is served, so that a flood takes at most half of the time.
 const RECEIVED_BATCH_COUNT_MAX: usize = 8;
 
+/// In an overload, an older certificate makes the UDP threads yield to the feeds.
+const CERTIFICATE_AGE_MAX: Duration = Duration::from_millis(120);
+const FEED_YIELD_PERIOD: Duration = Duration::from_millis(40);
+
 #[derive(Debug)]
 struct Signal {
     event: EventFd,
@@ -107,6 +111,7 @@ impl Worker {
         while !self.signal.is_stopped.load(Ordering::Acquire) {
             let has_received = self.fill_backlog()?;
             let deadline = self.serve_batch();
+            self.yield_to_feeds();
             if !self.responder.backlog.is_empty() || self.socket.is_batch_full() {
                 continue;
             }
@@ -172,6 +177,24 @@ impl Worker {
             let _ = self.nonces.try_send(nonce);
         }
         deadline
+    }
+
+    /// With more threads than cores, the feeds wait behind every UDP thread each time that they block, and in an
+    /// overload the certificate would expire. All threads then pause in the same half of each [`FEED_YIELD_PERIOD`].
+    fn yield_to_feeds(&self) {
+        if self.responder.backlog.is_empty() {
+            return;
+        }
+        let now = read_monotonic_time();
+        let is_stale = || {
+            let refresh = self.shared.catalog.read().get_last_refresh();
+            refresh.is_some_and(|refresh| refresh.monotonic + CERTIFICATE_AGE_MAX < now)
+        };
+        if self.responder.backlog.is_overloaded(now) && is_stale() {
+            let phase =
+                Duration::from_micros(now.as_micros() % FEED_YIELD_PERIOD.as_micros() as u64);
+            std::thread::sleep((FEED_YIELD_PERIOD / 2).saturating_sub(phase));
+        }
     }
 
     /// Waits for a datagram, a wake-up or `deadline`, for at most [`TICK_INTERVAL`].
