@@ -71,6 +71,15 @@ no copy while it sees a queue.
 
 Since robots store the grant table, a false index needs no lookup and starts a key exchange at once. False peers then gave 1.7 to 3.7% overall, and at most 0.2% late.
 
+Two later changes, each on seeds 1 and 2 with the fault from the start:
+
+| Change | Before: overall; after 15 s | After |
+|---|---|---|
+| A gateway that gets no forwarded sync of a robot asks it for copies | 2.1, 2.9; 0.9, 1.4 | 1.4, 1.6; 0.4, 0.3 |
+| A list with too many new peers is refused whole, if the robot can change its primary | 8.7, 7.0; 0.4, 0.3 | 3.8, 3.6; 0.2, 0.2 |
+
+The request waits for the robot's idle sync, up to 7 s, and most of the remainder is in that time. A timer for each robot at the gateway would shorten it.
+
 ## Cost of a call
 
 The library first encoded and sent each scan in the caller's thread. With 20 detections, the median was 80 µs at 100 calls a second on shared cores. Now

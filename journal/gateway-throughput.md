@@ -57,6 +57,33 @@ them up to six times. Links of 64 bytes, with their states in a separate array, 
 - **The directory's lock** has a shard for each thread. Not measured by itself.
 - **Huge pages** are set in the systemd unit, because mimalloc reads that option only before `main`, and the other commands keep them off.
 
+## Where the time goes
+
+A later profile of the saturated core, with `perf`'s timer on a busy machine. The shares are scaled to the idle machine's 13.1 µs.
+
+| Part of a sync with 20 proofs | Share, % | µs | Roofline, µs |
+|---|--:|--:|--:|
+| The kernel's receive and send | 48 | 6.3 | 5.6 |
+| Waiting for sessions, links and logs from memory | 11 | 1.5 | 0.5 |
+| SHA-256 | 6 | 0.8 | 0.65 |
+| Storing, recording and encoding proofs | 15 | 2.0 | |
+| Decoding, the lease, rate limits, admission and allocation, none over 2% | 20 | 2.5 | |
+
+The thread never waits for a lock or a disk. Six runs each, alternating in pairs, took 17.7, 13.9, 13.3, 13.4, 19.5 and 20.5 µs before the changes below and the backlog, and
+13.3, 12.5, 13.0, 12.3, 17.1 and 13.8 after. The best runs differ by only 8%. Each change's own effect is from one run, as user time over kernel time, which was 1.22:
+
+| Change, each with the earlier ones | Ratio |
+|---|--:|
+| Hints for the position of a link, inlined codecs, fewer allocations, and earlier prefetches | 1.39, so no gain |
+| Reads instead of prefetch instructions for links, and one session prefetched at a time | 1.23 |
+| Logs whose next entry can be read without their lock | 1.08 |
+
+The wrong guess was that prefetching worked. Links still missed a whole datagram after their prefetch, so the CPU probably drops long bursts of them. And each unlock waited for the
+prefetch before it. Batches of 128 instead of 32 gained nothing.
+
+**What stands in the way of 70%:** that allows 9.6 µs, and the first three rows take 8.6. All other code would have to shrink from 4.5 to 1 µs. Links of 64 bytes instead of 128 would save
+about 0.4. The rest needs another way through the kernel, such as AF_XDP.
+
 ## Seven cores
 
 | Build | Robots | Renewals in time, % | Proofs in time, % |
@@ -67,9 +94,13 @@ them up to six times. Links of 64 bytes, with their states in a separate array, 
 | All changes, and A with advice | 180,000, 200,000, 220,000 | 100, 100, 100 | 95.0, 96.7, 97.6 |
 | All changes, and B, on a host that withheld a sixth of the CPU time | 200,000 | 94, 92, 96 | 31, 15, 41 |
 
-The fourth row used only 5.5 cores for 180,000, so I suspect that A shed proofs whenever two gateways shared a core for 250 ms. **The final policy has no run here.**
+The fourth row used only 5.5 cores for 180,000, so I suspect that A shed proofs whenever two gateways shared a core for 250 ms.
+With the [backlog](gateway-overload.md), three runs had 99.9% in time. The generator had counted a repeated proof twice, which gave up to 102%, and now counts it once.
+It had two threads for each site in these runs. With three, on a host that withheld CPU time, two runs had only 79 and 99.3%.
 
 ## Overload
+
+The [backlog](gateway-overload.md) has replaced all of these policies.
 
 | Policy | Drops, from the lowest priority to renewals |
 |---|---|
