@@ -23,7 +23,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (406)
+## Fixed (414)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -67,6 +67,7 @@ mechanism or the release that had it is gone.
 - [An approval during a loss of quorum never showed its outcome (U4)](console-approval-outcome-unresolved.md)
 - [The console enrolled robots that the operator had not seen (U1)](console-approves-unseen-robots.md)
 - [Back ticked all contacts again](console-contacts-selection-lost.md)
+- [The console's copy did not follow what its key can read](console-copy-ignores-read-scope.md)
 - [A console revokes a robot after its rejected revocation was discarded](console-corrects-discarded-revocation.md)
 - [A revocation that was previewed without a quorum counts another site's robot twice](console-counts-foreign-robot-twice.md)
 - [A console gives up an unsaved revocation without an alert](console-drops-unsaved-revocation.md)
@@ -139,7 +140,9 @@ mechanism or the release that had it is gone.
 - [A resumed event stream skipped decisions after a recovery](event-stream-silent-after-recovery.md)
 - [`join-token revoke` reported an acknowledged change as not sent](exit-code-5-after-applied-change.md)
 - [`robot explain` ignores a fresh report if one host of a gateway name is down](explain-ignores-report-behind-shared-name.md)
+- [`robot explain` called another site's robot untrusted](explain-misreads-unreadable-robot.md)
 - [`robot explain` names a retirement that changed nothing](explain-names-repeated-retirement.md)
+- [`robot explain` did not name an ended admission](explain-omits-ended-admission.md)
 - [Moving the robots by export and import makes retired keys usable](export-forgets-retired-keys.md)
 - [An export without its key column selects no robot](export-without-key-column-is-refused.md)
 - [A paused agent's reports count as covering the pause](exposure-hides-gap-of-paused-agent.md)
@@ -177,6 +180,7 @@ mechanism or the release that had it is gone.
 - [A contact's end is up to 60 s late after its planner stops calling](idle-planner-prolongs-contact.md)
 - [An import called a differing row of a revoked robot unchanged](import-calls-differing-revoked-row-unchanged.md)
 - [An import's revocation is not saved if another row changes too](import-does-not-save-revocation.md)
+- [An import ignored an end under another column name](import-ignores-end-column.md)
 - [A Greek question mark in a label makes an export invalid](import-normalizes-label-syntax.md)
 - [Several retired rows with keys were imported as active robots](import-of-several-retired-rows-leaves-them-active.md)
 - [An import enrolled retired rows as active](import-retired-rows-become-active.md)
@@ -203,6 +207,7 @@ mechanism or the release that had it is gone.
 - [The largest site did not fit a feed message](largest-site-exceeds-feed-message.md)
 - [On a lossy uplink, sharded updates ended a site's leases](late-shard-starts-snapshot-loop.md)
 - [One late sync makes a gateway defer a robot's certificates for up to an hour](late-sync-defers-certificates.md)
+- [A later end was reported as an immediate removal](later-end-reported-as-removal.md)
 - [A list that starts with `Do not revoke:` revokes that section](leading-exclusion-is-revoked.md)
 - [A leap second extended a lease by 1 s (K2)](leap-second-extends-lease.md)
 - [A periodic signal kept a library call from timing out](library-call-hangs-with-timer-signal.md)
@@ -215,6 +220,7 @@ mechanism or the release that had it is gone.
 - [The third check of a cycle never reached the agent](library-third-check-never-sent.md)
 - [A lift rejects an admitted robot whose response is slow or overtaken](lift-rejects-delayed-response.md)
 - [A lift was reported as a slowed robot](lift-reported-as-slowed.md)
+- [A limited key read a robot's history in another site](limited-key-reads-former-site-history.md)
 - [A reader of the log can miss a revocation for good](log-follower-reads-older-record.md)
 - [Decisions are dated in the future after all replicas' clocks were ahead](log-time-stays-in-the-future.md)
 - [A revoked robot that shows a running robot's ID is trusted](lone-impostor-is-trusted.md)
@@ -271,6 +277,7 @@ mechanism or the release that had it is gone.
 - [`recover.yml` failed on a surviving disk in a new host](recover-surviving-disk-in-new-host.md)
 - [A recovered cluster accepts the key of a replaced replica again](recovery-forgets-replaced-replica-key.md)
 - [A recovery orders gateway keys whose order is unknown](recovery-orders-unordered-gateway-keys.md)
+- [A refused backup was reported as a missing quorum](refused-backup-reports-no-quorum.md)
 - [A reinstated robot never leaves a stale source port, and says that it has no grant](reinstated-robot-keeps-stale-port.md)
 - [A rejected entry rejects later entries for its robot](rejected-entry-rejects-later-entries.md)
 - [A rejected `relay_datagram` starts the stream of datagrams](rejected-relay-starts-datagram-stream.md)
@@ -372,6 +379,7 @@ mechanism or the release that had it is gone.
 - [No alert fires for a silent site if its gateways failed with the radio](silent-alert-misses-outage-with-gateways.md)
 - [Two simulations of one seed can differ](simulation-differs-between-equal-runs.md)
 - [`site apply` reports only a rejection after it has reopened a retired site](site-apply-hides-partial-result.md)
+- [`site move` opened retired zones again](site-move-reopens-retired-zones.md)
 - [A slewed clock extended a lease (K2)](slewed-clock-extends-lease.md)
 - [A slow link holds back a saved revocation](slow-log-read-holds-saved-revocation.md)
 - [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)

@@ -136,3 +136,22 @@ def test_operator_that_was_removed_after_the_preparation_gets_no_robot(site: Clu
     operator.submit_change("operator remove leaver --cell north")
     operator.submit_change("site move north --to-cell north --skip-check")
     assert site.get_robot_statuses() == {"amr-1": "departed"}
+
+
+def test_site_keeps_its_retired_zones_in_each_cell(cluster: Cluster) -> None:
+    cluster.submit_change("zone create typo lift --site north")
+    cluster.submit_change("zone retire typo aisle --site north")
+    cluster.import_robots(["amr-1"], zones="lift")
+    _, operator = create_cell(cluster)
+
+    def move_site(cell_name: str) -> dict[str, int]:
+        operator.submit_change("site move north --skip-check --to-cell", cell_name)
+        return {zone["name"]: zone["id"] for zone in operator.read_json("zone list --site north")}
+
+    operator.submit_change("site move north --to-cell north --prepare")
+    cluster.submit_change("zone create aisle --site north")
+    cluster.submit_change("robot admit amr-1 --to-zone aisle")
+    assert move_site("north") == {"dock": 0, "aisle": 1, "lift": 3}
+    operator.submit_change("zone retire dock --site north")
+    assert move_site("default") == {"aisle": 1, "lift": 3}
+    assert describe_robots(operator)["amr-1"]["zones"] == {"aisle", "lift"}

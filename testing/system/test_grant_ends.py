@@ -18,6 +18,10 @@ def read_site_version(agent: Agent) -> int:
     return int(agent.get_status()["site_version"])
 
 
+def list_findings(cluster: Cluster, robot_id: str) -> list[str]:
+    return [finding["code"] for finding in cluster.read_json("robot explain", robot_id)["findings"]]
+
+
 def follow_until_end(observer: Agent, peer: str, zone: str, end_text: str) -> None:
     """Asserts that no answer at full speed is valid past the end, and returns 1 s after it."""
     end_s = datetime.fromisoformat(end_text).timestamp()
@@ -69,6 +73,9 @@ def test_admission_ends_in_its_zone_only(site: Cluster) -> None:
     assert observer.get_limit_reason(["amr-2"], "aisle") == "zone_not_admitted"
     assert visitor.get_limit_reason(zone="aisle") == "zone_not_admitted"
     assert site.read_json("lease fetch amr-2 --out lease.bin")["zone_ids"] == [0]
+    wait_until(lambda: "admission_ended" in list_findings(site, "amr-2"), "the end is explained")
+    site.submit_change("robot admit amr-2 --to-zone aisle --until 1h")
+    assert "admission_ended" not in list_findings(site, "amr-2")
 
 
 def test_enrolment_and_join_token_give_their_terms(site: Cluster) -> None:
@@ -86,6 +93,33 @@ def test_enrolment_and_join_token_give_their_terms(site: Cluster) -> None:
     site.submit_change("robot approve --token-file token")
     agent.wait_for_lease()
     assert read_robot(site, "amr-2")["until"] == site.read_json("robot join-token list")[0]["until"]
+
+
+def test_import_ignores_no_column_that_may_be_an_end(cluster: Cluster) -> None:
+    def write_file(names: str, cells: str) -> str:
+        row = f"amr-1,north,dock,{os.urandom(32).hex()},{cells}"
+        Path("rented.csv").write_text(f"id,site,zones,key_hash,{names}\n{row}\n")
+        return "rented.csv"
+
+    for name in "End", "Valid to", "contractEnd", "Expiration", "ends_at", "Until (UTC)":
+        for cell in "03/04/2099", "2099-03-04T17:00:00+02:00":
+            result = cluster.submit_change("robot import", write_file(name, cell), check=False)
+            assert f'column "{name}" holds "{cell}"' in result.stderr
+    assert cluster.get_robot_statuses() == {}
+    for names, cells in [
+        ("Vendor date", "2099-03-04"),
+        ("End effector,Assigned to", "gripper,Anna Maria Lee"),
+        ("Warranty end,until", "2099-03-04,"),
+    ]:
+        assert cluster.read_json("robot import --dry-run", write_file(names, cells))["new_count"]
+
+
+def test_report_of_a_later_end_announces_no_removed_trust(cluster: Cluster) -> None:
+    cluster.import_robots(["amr-1"])
+    for command in "set-end amr-1", "admit amr-1 --to-zone aisle":
+        output = cluster.submit_change(f"robot {command} --until 5d").stdout
+        assert "Every robot applies the change by" in output
+    assert "The removed trust ends" in cluster.submit_change("robot revoke amr-1").stdout
 
 
 def test_imported_ends_survive_an_export_and_an_update(cluster: Cluster) -> None:

@@ -132,6 +132,65 @@ def test_site_operator_reads_only_its_site_on_every_path(two_sites: Cluster) -> 
     wait_until(lambda: has_reports(isolated, south_port), "the other gateway gives reports")
 
 
+def test_moved_robot_brings_only_its_current_revocations_from_an_unreadable_site(
+    cluster: Cluster,
+) -> None:
+    cluster.create_site("south")
+    cluster.import_robots(["amr-1", "amr-2"], site="south")
+    cluster.run_qlease("robot revoke amr-1 --reason secret --yes")
+    cluster.run_qlease("robot reinstate amr-1 --reason secret --yes")
+    cluster.run_qlease("robot revoke amr-1 --reason current --yes")
+    cluster.submit_change("robot move amr-1 --to-site north --to-zone dock")
+    contractor = cluster.add_operator("contractor", "--site=north", role="site-operator")
+
+    for command in "audit list", "audit list --robot amr-1", "robot explain amr-1":
+        output = contractor.run_qlease(command).stdout
+        assert "current" in output and "secret" not in output, command
+    assert contractor.read_json("audit list --reason secret") == []
+    contractor.submit_change("robot reinstate amr-1")
+    contractor.submit_change("robot revoke amr-1")
+    findings = contractor.read_json("robot explain amr-2")["findings"]
+    assert [finding["code"] for finding in findings] == ["unreadable_site"]
+
+
+def test_refused_backup_is_not_reported_as_a_missing_quorum(cluster: Cluster) -> None:
+    contractor = cluster.add_operator("contractor", "--site=north", role="site-operator")
+    for command in "backup report", "backup create --out state --without-log":
+        result = contractor.run_qlease(command, check=False)
+        assert result.returncode == 3 and "reads only some sites" in result.stderr, command
+    assert not cluster.replicas[0].read_metric("qlease_replica_backups_total")
+
+
+def test_console_follows_what_its_limited_key_can_read(cluster: Cluster) -> None:
+    cluster.create_site("south")
+    cluster.import_robots(["amr-1", "amr-2"])
+    cluster.import_robots(["amr-3"], site="south")
+    console = Console(cluster.add_operator("contractor", "--site=north", role="responder"))
+
+    def wait_for_robots(*robot_ids: str) -> None:
+        # Replicas give the page while the copy is behind, but only the copy gives the count.
+        def has_robots() -> bool:
+            page = console.call_api("/robots")[1]
+            count = (page["position"] or {}).get("total_count")
+            ids = tuple(robot["id"] for robot in page["robots"])
+            return (ids, count) == (robot_ids, len(robot_ids))
+
+        wait_until(has_robots, f"the console lists {robot_ids}")
+
+    wait_for_robots("amr-1", "amr-2")
+    # One decision, of which the key reads only the new label.
+    first, second = (robot["key_hash"] for robot in cluster.read_json("robot list --site north"))
+    Path("update.csv").write_text(
+        f"id,site,zones,key_hash,labels\namr-1,south,dock,{first},\namr-2,north,dock,{second},a=b\n"
+    )
+    cluster.submit_change("robot import update.csv --update")
+    wait_for_robots("amr-2")
+    cluster.submit_change("operator set-limits contractor --read-all-sites")
+    wait_for_robots("amr-1", "amr-2", "amr-3")
+    cluster.submit_change("operator set-limits contractor --read-own-sites")
+    wait_for_robots("amr-2")
+
+
 def test_limited_key_works_in_its_cell_and_sees_only_the_ids_of_another(cells: Cells) -> None:
     cells.import_robots(["amr-1"], site="north")
     cells.import_robots(["amr-2"], site="south")

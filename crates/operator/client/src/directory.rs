@@ -72,12 +72,11 @@ impl RetiredZones {
         site: &'a SiteSummary,
     ) -> impl Iterator<Item = (ZoneId, &'a String)> + Clone {
         let zones = (0..).map(ZoneId).zip(&site.zone_names);
-        zones.filter(|(zone_id, _)| {
-            !self
-                .0
-                .get(&site.id)
-                .is_some_and(|zones| zones.contains(*zone_id))
-        })
+        zones.filter(|(zone_id, _)| !self.has_zone(site.id, *zone_id))
+    }
+
+    pub(crate) fn has_zone(&self, site_id: SiteId, zone_id: ZoneId) -> bool {
+        (self.0.get(&site_id)).is_some_and(|zones| zones.contains(zone_id))
     }
 
     /// Returns `site` with only its open zones, for display.
@@ -155,6 +154,10 @@ impl SiteDirectory {
             site_id: existing.id,
             zone_names,
         })
+    }
+
+    pub(crate) fn has_site(&self, site_id: SiteId) -> bool {
+        self.sites.contains_key(&site_id)
     }
 
     /// Finds the zone called `name` in a site.

@@ -6,7 +6,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use qlease_core::status::{ConservativeReason, ReportedStatus, SlowdownReason, SurroundingsReason};
-use qlease_core::{RobotId, SiteId};
+use qlease_core::{RobotId, SiteId, WallTime};
 use qlease_registry::{DecisionDigest, Labels, RobotEvent, RobotFacts, RobotStatus};
 use serde::Serialize;
 
@@ -89,6 +89,12 @@ impl Client {
         let sites = sites?;
         let record = record?;
         let robot = sites.describe_robot(robot_id, &record);
+        if record
+            .get_site_id()
+            .is_some_and(|site_id| !sites.has_site(site_id))
+        {
+            return Ok(explain_unreadable_robot(robot));
+        }
         let revocation = self.explain_revocations(robot_id, record).await;
         let events = events.unwrap_or_default();
         let mut former = RobotFacts::default();
@@ -124,6 +130,7 @@ impl Client {
         let findings = [
             revocation,
             explain_registry_state(&robot, &history),
+            explain_ended_admissions(&robot, sites.get_time()),
             explain_cloned_key(&robot, &site_status),
             explain_attestation(&robot, &health),
             explain_enforcement(&robot, &site_status),
@@ -155,6 +162,23 @@ impl Finding {
             message: message.into(),
             next_step: next_step.into(),
         }
+    }
+}
+
+/// Replicas omit the zones, terms and history of such a robot, so their absence is no finding.
+fn explain_unreadable_robot(robot: RobotView) -> Explanation {
+    Explanation {
+        robot,
+        findings: vec![Finding::new(
+            "unreadable_site",
+            "The robot is in a site that this key cannot read, so its zones, end time and history are not shown.",
+            "Ask an operator of that site, or an administrator.",
+        )],
+        report: None,
+        history: Vec::new(),
+        archived_sequence: None,
+        former_site: None,
+        former_labels: None,
     }
 }
 
@@ -213,6 +237,25 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
         ),
         RobotStatus::Active | RobotStatus::Revoked => return None,
     })
+}
+
+fn explain_ended_admissions(robot: &RobotView, now: WallTime) -> Option<Finding> {
+    // Times of this one format sort as text.
+    let (now, ends) = (format_time(now), robot.terms.zones_until.iter());
+    let zones = Vec::from_iter(
+        ends.filter(|(_, end)| **end <= now)
+            .map(|(zone, _)| zone.as_str()),
+    );
+    let zones =
+        (robot.status == RobotStatus::Active && !zones.is_empty()).then(|| zones.join(","))?;
+    Some(Finding::new(
+        "admission_ended",
+        format!("The robot's admission to {zones} has ended, so it is slow and untrusted there."),
+        format!(
+            "To renew it, run `qlease robot admit {} --to-zone {zones} --until TIME`.",
+            robot.id
+        ),
+    ))
 }
 
 fn explain_attestation(robot: &RobotView, health: &ClusterHealth) -> Option<Finding> {

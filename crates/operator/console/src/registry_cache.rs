@@ -123,19 +123,14 @@ impl RegistryCache {
                 client.get_gateway_directory(),
                 client.get_start_sequence()
             )?;
-            let (mut members, records) = match self.list_changed_ids(client, head.sequence).await {
-                Some(ids) => {
-                    let records = client.get_robots(&ids).await?;
-                    let members = MemberTable::clone(&self.members);
-                    let records = records.into_iter().map(Option::unwrap_or_default);
-                    (members, ids.into_iter().zip(records).collect())
+            let members = match self.update_members(client, head.sequence, &sites).await? {
+                Some(members) => members,
+                None => {
+                    let mut members = MemberTable::default();
+                    members.set_records(client.list_robots(&RobotFilter::default()).await?);
+                    members
                 }
-                None => (
-                    MemberTable::default(),
-                    client.list_robots(&RobotFilter::default()).await?,
-                ),
             };
-            members.set_records(records);
             self.site_directory = client.create_site_directory(sites.clone()).into();
             self.retired_zones = retired_zones.into();
             (self.sites, self.members) = (sites.into(), members.into());
@@ -146,16 +141,31 @@ impl RegistryCache {
         Ok(())
     }
 
+    /// Returns the members with the changes up to `head_sequence`, or `None` if all must be read.
+    async fn update_members(
+        &self,
+        client: &Client,
+        head_sequence: u64,
+        sites: &[SiteSummary],
+    ) -> Result<Option<MemberTable>, ClientError> {
+        let Some(ids) = self.list_changed_ids(client, head_sequence).await else {
+            return Ok(None);
+        };
+        let records = client.get_robots(&ids).await?.into_iter();
+        let records = ids.into_iter().zip(records.map(Option::unwrap_or_default));
+        let mut members = MemberTable::clone(&self.members);
+        members.set_records(records.collect());
+        // The log of a key with limited sites omits a move to another site. A later decision can explain
+        // a difference too, and then the next refresh compares again.
+        let is_outdated = members.has_excess_members(sites)
+            && client.get_log_head().await?.sequence == head_sequence;
+        Ok((!is_outdated).then_some(members))
+    }
+
     /// Returns a sorted superset of the robots that changed, or `None` if all must be read.
     async fn list_changed_ids(&self, client: &Client, head_sequence: u64) -> Option<Vec<RobotId>> {
         let sequence = self.sequence?;
-        let robot_count: usize = self
-            .members
-            .site_ids
-            .get_chunks()
-            .iter()
-            .map(|chunk| chunk.len())
-            .sum();
+        let robot_count = self.members.site_ids.count_robots();
         let count_max = DECISION_COUNT_MAX.max(robot_count / ROBOTS_PER_DECISION);
         if head_sequence.checked_sub(sequence)? > count_max as u64 {
             return None;
@@ -166,6 +176,10 @@ impl RegistryCache {
             .ok()
             .filter(|decisions| decisions.len() as u64 == head_sequence - sequence)?;
         let entries = decisions.iter().flat_map(|decision| &decision.entries);
+        // The console's own key may now read other sites.
+        if (entries.clone()).any(|entry| entry.action == "set_operator_limits") {
+            return None;
+        }
         let ids: BTreeSet<_> = entries
             .filter_map(|entry| entry.target.parse().ok())
             .collect();
@@ -189,6 +203,16 @@ pub(crate) async fn follow_registry(
 }
 
 impl MemberTable {
+    /// Returns whether a site has more members than its summary in `sites` counts, if it has one.
+    fn has_excess_members(&self, sites: &[SiteSummary]) -> bool {
+        let counts = BTreeMap::from_iter(
+            (sites.iter()).map(|site| (site.id, (site.active_count + site.revoked_count) as usize)),
+        );
+        self.sites.iter().any(|(site_id, members)| {
+            site_id.is_some_and(|id| members.count_robots() > counts.get(&id).copied().unwrap_or(0))
+        })
+    }
+
     /// `records` are in ID order.
     fn set_records(&mut self, records: Vec<(RobotId, RobotRecord)>) {
         let (mut site_changes, mut site_ids) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());

@@ -39,6 +39,10 @@ impl<V> RobotTable<V> {
             .flat_map(|chunk| chunk.iter().map(|(id, value)| (id, value)))
     }
 
+    pub(crate) fn count_robots(&self) -> usize {
+        self.0.iter().map(|chunk| chunk.len()).sum()
+    }
+
     pub(crate) fn get_chunks(&self) -> &[Chunk<V>] {
         &self.0
     }

@@ -8,6 +8,7 @@ use qlease_registry::{LogHead, LogOrigin, LogStart, Request, Response, StatePage
 use tokio::time::Instant;
 
 use super::format::StateCertificate;
+use crate::read_quorum::RejectionCollector;
 use crate::transport::CallEvent;
 use crate::{Client, ClientError};
 
@@ -52,14 +53,22 @@ impl Client {
             .call_all(Request::GetStatePage { sequence, index }, timeout)
             .with_deadline_extension(true);
         let mut answers: BTreeMap<ReplicaId, (LogStart, Option<Signature>)> = BTreeMap::new();
+        let mut rejections = RejectionCollector::default();
         loop {
             let event = call.receive_event().await.map_err(ClientError::NoQuorum)?;
             let CallEvent::Reply(reply) = event else {
                 answers.clear();
                 continue;
             };
-            let Response::StatePage(page, signature) = reply.response else {
-                continue;
+            let (page, signature) = match reply.response {
+                Response::StatePage(page, signature) => (page, signature),
+                Response::Rejected(rejection) => {
+                    rejections
+                        .add_rejection(reply.replica_id, rejection, call.get_trust_bundle())
+                        .map_err(ClientError::Rejected)?;
+                    continue;
+                }
+                _ => continue,
             };
             let (bundle, start) = (call.get_trust_bundle(), start.add_page(&page));
             let statement = StateStatement(bundle.cluster, start);

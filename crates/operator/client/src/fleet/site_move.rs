@@ -12,7 +12,7 @@ use qlease_registry::{
 
 use super::transfer_plan::Destination;
 use super::{Fleet, FleetPlan};
-use crate::{Client, ClientError, InputError, Selector};
+use crate::{Client, ClientError, InputError, RetiredZones, Selector};
 
 /// A site that is open in `source`, and the cell that is to have it.
 #[derive(Clone, Debug)]
@@ -33,6 +33,9 @@ pub struct SitePreparation {
     pub commands: Vec<Command>,
     /// The site's policy and map. They need the approval threshold, and follow `commands`.
     pub settings: Vec<ConfigurationChange>,
+    /// The zones that only the source has retired, with their IDs in the target. Their retirement follows
+    /// `settings`, because the target's earlier map may use them.
+    pub zone_retirements: Vec<(ZoneId, String)>,
     /// The source's operators, who could otherwise not revoke its robots. They need the threshold too.
     pub operators: Vec<Operator>,
     /// The target's configuration.
@@ -88,7 +91,8 @@ impl SiteMove {
                 cell.get_gateway_keys(),
                 cell.get_gateway_directory(),
                 cell.get_site_settings(site_id),
-                cell.get_configuration()
+                cell.get_configuration(),
+                cell.get_retired_zones()
             )
         };
         let (source, target, sites, zone_ids) = tokio::try_join!(
@@ -97,21 +101,21 @@ impl SiteMove {
             self.target.get_site_directory(),
             self.list_target_zone_ids()
         )?;
-        let ((_, keys), directory, mut settings, source_configuration) = source;
-        let ((_, target_keys), target_directory, target_settings, configuration) = target;
-        // A configuration that lacks the target removes an operator only from the source.
-        for (key, operator) in &configuration.operators {
-            if source_configuration.removed_operator_keys.contains(key)
-                && operator.role.can_change_site(site_id)
-            {
-                let (name, cell) = (operator.name.clone(), self.target.get_name_or_default());
-                return Err(InputError::RemovedOperatorInTarget { name, cell }.into());
-            }
-        }
+        let ((_, keys), directory, mut settings, source_configuration, retired_zones) = source;
+        let ((_, target_keys), target_directory, target_settings, configuration, target_retired) =
+            target;
+        self.check_removed_operators(&source_configuration, &configuration)?;
+        // Retired zones are created too, so that the others keep their IDs.
         let mut commands = Vec::from_iter(sites.plan_site(&SiteDefinition {
             name: name.clone(),
             zone_names: self.site.zone_names.clone(),
         }));
+        // Creating a retired site again opens all of the zones that it names.
+        let target_retired =
+            (sites.find_site(name)).map_or(RetiredZones::default(), |_| target_retired);
+        let (reopening, zone_retirements) =
+            self.plan_zone_states(&zone_ids, &retired_zones, &target_retired);
+        commands.extend(reopening);
         let mut keys = Vec::from_iter(keys.into_iter().map(|record| record.key));
         keys.retain(|key| {
             key.site_id == site_id
@@ -171,6 +175,7 @@ impl SiteMove {
                     .into_iter()
                     .map(|change| ConfigurationChange::ChangeSiteSettings(site_id, change)),
             ),
+            zone_retirements,
             operators: operators.into_values().collect(),
             configuration,
         })
@@ -227,6 +232,51 @@ impl SiteMove {
     /// Returns the target alone, among all cells.
     pub fn select_target(&self) -> Fleet {
         (self.fleet).retain_cells(|cell| cell.cell_name == self.target.cell_name)
+    }
+
+    /// Fails if the target has an operator of the site that the source has removed.
+    fn check_removed_operators(
+        &self,
+        source: &Configuration,
+        target: &Configuration,
+    ) -> Result<(), InputError> {
+        // A configuration that lacks the target removes an operator only from the source.
+        for (key, operator) in &target.operators {
+            if source.removed_operator_keys.contains(key)
+                && operator.role.can_change_site(self.site.id)
+            {
+                let (name, cell) = (operator.name.clone(), self.target.get_name_or_default());
+                return Err(InputError::RemovedOperatorInTarget { name, cell });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the command that opens the zones that only the target has retired, and the zones that only
+    /// the source has retired. `zone_ids` are those of [`Self::list_target_zone_ids`].
+    fn plan_zone_states(
+        &self,
+        zone_ids: &[ZoneId],
+        source_retired: &RetiredZones,
+        target_retired: &RetiredZones,
+    ) -> (Option<Command>, Vec<(ZoneId, String)>) {
+        let site_id = self.site.id;
+        let (mut zone_names, mut retirements) = (Vec::new(), Vec::new());
+        for (index, (name, zone_id)) in (0..).zip(self.site.zone_names.iter().zip(zone_ids)) {
+            match (
+                source_retired.has_zone(site_id, ZoneId(index)),
+                target_retired.has_zone(site_id, *zone_id),
+            ) {
+                (false, true) => zone_names.push(name.clone()),
+                (true, false) => retirements.push((*zone_id, name.clone())),
+                _ => {}
+            }
+        }
+        let reopening = (!zone_names.is_empty()).then_some(Command::AddZones {
+            site_id,
+            zone_names,
+        });
+        (reopening, retirements)
     }
 
     /// Lists the ID that each of the site's zones has in the target, or gets there from the preparation.

@@ -6,7 +6,7 @@ use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotStatus};
 
-use super::dates::{DateColumn, DateOptions};
+use super::dates::{DateColumn, DateOptions, has_date_form};
 use super::{
     Inventory, InventoryRow, NamedEnrolment, NamedTerms, RowError, compose_text,
     iter_composed_pairs,
@@ -158,6 +158,25 @@ pub(crate) fn normalize_column_name(name: &str) -> String {
         .to_lowercase()
 }
 
+/// Returns whether the column `name` has a word such as those of "Valid to" or "contractEnd".
+fn has_end_word(name: &str) -> bool {
+    let mut spaced_name = String::new();
+    for (previous, character) in " ".chars().chain(name.chars()).zip(name.chars()) {
+        if previous.is_lowercase() && character.is_uppercase() {
+            spaced_name.push(' ');
+        }
+        spaced_name.extend(character.to_lowercase());
+    }
+    let mut words = spaced_name.split(|character: char| !character.is_alphabetic());
+    words.any(|word| {
+        [
+            "end", "ends", "ending", "until", "till", "to", "thru", "through", "validity",
+        ]
+        .contains(&word)
+            || word.starts_with("expir")
+    })
+}
+
 /// Returns whether `cell` starts a comment, and is not a spreadsheet's error value.
 fn is_comment(cell: &str) -> bool {
     const FORMULA_ERRORS: [&str; 6] = ["#N/A", "#REF!", "#NAME?", "#VALUE!", "#SPILL!", "#ERROR!"];
@@ -219,6 +238,8 @@ impl Column {
 struct Header {
     names: StringRecord,
     indexes: HashMap<Column, usize>,
+    /// The ignored columns whose names suggest an end, if none is [`Column::Until`].
+    possible_end_indexes: Vec<usize>,
 }
 
 impl Header {
@@ -234,6 +255,11 @@ impl Header {
                 });
             }
         }
+        let possible_end_indexes = Vec::from_iter((0..names.len()).filter(|&index| {
+            !indexes.contains_key(&Column::Until)
+                && Column::from_name(&names[index]).is_none()
+                && has_end_word(&names[index])
+        }));
         match Column::REQUIRED
             .iter()
             .find(|column| !indexes.contains_key(column))
@@ -242,7 +268,11 @@ impl Header {
                 line,
                 column: column.get_name(),
             }),
-            None => Ok(Self { names, indexes }),
+            None => Ok(Self {
+                names,
+                indexes,
+                possible_end_indexes,
+            }),
         }
     }
 
@@ -303,6 +333,7 @@ impl Header {
         } else {
             status
         };
+        self.check_ignored_ends(record)?;
         let has_enrolment =
             status == RobotStatus::Active || !self.get_cell(record, Column::KeyHash).is_empty();
         if has_enrolment && status == RobotStatus::Unenrolled {
@@ -341,6 +372,18 @@ impl Header {
             }
         }
         Ok(RobotStatus::Active)
+    }
+
+    /// Fails if an ignored column may hold the grant's end, because the robot would be trusted without one.
+    fn check_ignored_ends(&self, record: &StringRecord) -> Result<(), String> {
+        let mut indexes = self.possible_end_indexes.iter();
+        match indexes.find(|&&index| record.get(index).is_some_and(has_date_form)) {
+            Some(&index) => Err(format!(
+                "column {:?} holds {:?}, but a row without an end is trusted indefinitely; name that column \"until\" if it ends the grant, and otherwise delete it or add an empty column \"until\"",
+                &self.names[index], &record[index]
+            )),
+            None => Ok(()),
+        }
     }
 
     fn parse_enrolment(

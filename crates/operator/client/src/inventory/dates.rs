@@ -226,6 +226,12 @@ impl DateCell {
     }
 }
 
+/// Returns whether `cell` is a date in any order, with or without a time.
+pub(super) fn has_date_form(cell: &str) -> bool {
+    DateCell::split(&clean_cell(cell))
+        .is_some_and(|cell| (DateOrder::ALL.iter()).any(|&order| cell.read_date(order).is_some()))
+}
+
 /// Removes invisible characters, and replaces each kind of space with the plain one.
 fn clean_cell(cell: &str) -> String {
     let text = remove_invisible_characters(&cell.replace(char::is_whitespace, " "));

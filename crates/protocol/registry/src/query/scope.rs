@@ -106,7 +106,7 @@ impl ReadScope<'_> {
                 self.restrict_robots(ids, hashes, |hash| *hash = None);
             }
             (Query::RobotHistory(id), QueryResult::RobotHistory(events)) => {
-                events.retain(|event| self.can_read_change(id, &event.action));
+                events.retain(|event| self.can_read_change(id, &event.action, event.sequence));
             }
             (_, QueryResult::SiteRobots { robots, .. }) => {
                 robots.retain(|(_, robot)| robot.relation.is_some())
@@ -191,8 +191,10 @@ impl ReadScope<'_> {
                 let pairs = std::mem::take(changes)
                     .into_iter()
                     .zip(&entry.record.outcomes);
-                let readable = pairs
-                    .filter(|(change, _)| self.can_read_change(&change.robot_id, &change.action));
+                let sequence = entry.record.sequence;
+                let readable = pairs.filter(|(change, _)| {
+                    self.can_read_change(&change.robot_id, &change.action, sequence)
+                });
                 (*changes, entry.record.outcomes) =
                     readable.map(|(change, outcome)| (change, *outcome)).unzip();
                 !changes.is_empty()
@@ -219,12 +221,25 @@ impl ReadScope<'_> {
         is_readable.then_some(entry)
     }
 
-    /// A robot's past in another site stays hidden if the action names that site.
-    fn can_read_change(&self, robot_id: &RobotId, action: &RobotAction) -> bool {
+    /// A robot's past in another site stays hidden, except for the revocations that still cover it.
+    fn can_read_change(&self, robot_id: &RobotId, action: &RobotAction, sequence: u64) -> bool {
+        let is_in_force = || {
+            let revocations = self.registry.get_revocations(robot_id).recorded;
+            (revocations.iter()).any(|revocation| revocation.sequence == sequence)
+        };
         action
             .get_site_id()
             .is_none_or(|site_id| self.limits.can_read_site(site_id))
             && self.can_read_id(robot_id)
+            && (sequence >= self.find_arrival_sequence(robot_id) || is_in_force())
+    }
+
+    /// Returns the sequence at which the robot last left an unreadable site, or 0.
+    fn find_arrival_sequence(&self, robot_id: &RobotId) -> u64 {
+        let facts = self.registry.robot_facts.get(robot_id);
+        let mut sites = facts.into_iter().flat_map(|facts| &facts.former_sites);
+        (sites.rfind(|site| !self.limits.can_read_site(site.site_id)))
+            .map_or(0, |site| site.sequence)
     }
 
     fn can_read_id(&self, robot_id: &RobotId) -> bool {

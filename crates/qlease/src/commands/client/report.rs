@@ -43,7 +43,12 @@ pub fn format_report(report: &ChangeReport) -> String {
         );
     }
     if let Some(effective_at) = &report.effective_at {
-        text += &format!(" The removed trust ends on every robot by {effective_at}.");
+        // Trust that these actions limit lasts until its end time.
+        let mut actions = report.entries.iter().map(|entry| entry.action);
+        text += &match actions.any(|action| matches!(action, "admit" | "set_admission")) {
+            true => format!(" Every robot applies the change by {effective_at}."),
+            false => format!(" The removed trust ends on every robot by {effective_at}."),
+        };
     }
     text + &describe_unchanged_robots(&report.unchanged_ids, report.entries.len())
 }

@@ -4,6 +4,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 use qlease_client::{ChangeState, Client, MoveScope, SiteMove, SitePreparation};
 use qlease_config::CellName;
+use qlease_core::ZoneSet;
 use qlease_registry::{Command, ConfigurationChange};
 use serde_json::json;
 
@@ -48,7 +49,7 @@ pub async fn move_site(arguments: &MoveArguments, session: &FleetSession) -> any
         let preparation = check_approvals(site_move.plan_preparation().await?, target)?;
         let description = describe_move(&site_move, &preparation, arguments).await?;
         decision.confirmation.require_confirmation(|| description)?;
-        prepare_target(&site_move.target, preparation, reason).await?;
+        prepare_target(&site_move, preparation, reason).await?;
         if !arguments.only_prepares {
             if !arguments.skip_check {
                 check_gateways(&site_move, target).await?;
@@ -109,6 +110,13 @@ async fn describe_move(
     let commands = preparation.commands.iter().cloned().chain(changes);
     let entries = commands.flat_map(|command| sites.describe_command(&command));
     let rows = entries.map(|entry| [entry.action.into(), entry.target, entry.details]);
+    let rows = rows.chain((preparation.zone_retirements.iter()).map(|(_, name)| {
+        [
+            "retire_zones".into(),
+            site_move.site.name.clone(),
+            name.clone(),
+        ]
+    }));
     let (table, site, target) = (
         format_table(["ACTION", "TARGET", "DETAILS"], rows),
         &site_move.site,
@@ -125,10 +133,11 @@ async fn describe_move(
 }
 
 async fn prepare_target(
-    target: &Client,
+    site_move: &SiteMove,
     preparation: SitePreparation,
     reason: &str,
 ) -> anyhow::Result<()> {
+    let target = &site_move.target;
     let mut expected_version = preparation.configuration.version;
     for command in preparation.commands {
         submit_commands(target, vec![command], reason).await?;
@@ -144,6 +153,18 @@ async fn prepare_target(
         )
         .await?;
         expected_version += 1;
+    }
+    for (zone_id, name) in preparation.zone_retirements {
+        let command = Command::RetireZones {
+            site_id: site_move.site.id,
+            zones: ZoneSet::from_iter([zone_id]),
+        };
+        // The target may have a use of its own for the zone, which must not block the move.
+        if let Err(error) = check_results(&target.submit_commands(vec![command], reason).await?) {
+            print_note(escape_text(&format!(
+                "warning: zone {name} stays open: {error}"
+            )));
+        }
     }
     // Additions commute, so they share one version.
     let additions = preparation
