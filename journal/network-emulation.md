@@ -55,18 +55,18 @@ difference, so the boot still affects a fleet's traffic 10 s later.
 
 ### With syncs
 
-`benchmarks/run real-agents` runs 200 agents, and fails if frames or bytes differ by more than 10%. Each row is one run, on five cores of a busy machine.
+`benchmarks/run real-agents` runs 200 agents, and fails if frames or bytes differ by more than 10%. The agents [repeat the simulator's workload](bugs/agent-comparison-used-different-contacts.md).
+Each row is one run of seed 1, on five cores of a busy machine.
 
 | Mbit/s | Frames a robot-second, kernel | Emulator | Bytes, kernel | Emulator |
 |--:|--:|--:|--:|--:|
-| 50 | 7.60, 7.79 | 7.93, 7.92 | 2,175, 2,198 | 2,347, 2,426 |
-| 25, the default | 7.87, 7.57 | 8.12, 7.99 | 3,131, 2,392 | 2,959, 2,502 |
+| 50, the default of both | 8.19, 8.38 | 7.88, 8.13 | 2,426, 2,451 | 2,355, 2,434 |
+| 25 | **9.04**, 8.33 | 8.11, 8.09 | **3,462**, 2,618 | 2,925, 2,477 |
+| 25 | 8.94, 8.73 | 8.14, 8.06 | **3,380**, 2,705 | 3,005, 2,464 |
 
-The comparison found [lookups that only real agents sent](cheaper-proofs.md). The second row is from after their removal.
+With 40 agents at 50 Mbit/s on seeds 1 to 4, the agents sent 1% fewer to 6% more frames, and 5% fewer to 6% more bytes.
+The comparison also found [lookups that only real agents sent](cheaper-proofs.md).
 
-In those runs each side drew its own contacts, which [is too coarse for 40 agents](bugs/agent-comparison-used-different-contacts.md). The agents now repeat the simulator's
-meetings, revocations and robot IDs. With 40 agents at 50 Mbit/s on seeds 1 to 4, they sent 1% fewer to 6% more frames, and 5% fewer to 6% more bytes.
-The machine's load average was over 200.
-
-**In overload the two disagree.** At 12 Mbit/s, the key exchanges after the boot fill the channel on both sides, and the frame rates were 16 and 8.
-`tbf` is one queue for both directions, where the emulator has one for each station. I did not confirm that this is the cause.
+**The two disagree while a first boot's key exchanges fill the channel.** At 25 Mbit/s those last into the steady phase, and the simulator is too optimistic. An earlier run
+had passed there, with contacts of its own. At 12 Mbit/s the frame rates were 16 and 8. I confirmed neither of two possible causes. A new agent downloads the grant table and the zone
+names, where a simulated robot starts as after a clean shutdown. And `tbf` is one queue for both directions, where the emulator has one for each station.

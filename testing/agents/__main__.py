@@ -47,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--agents", type=int, default=200, help="default: %(default)s")
     parser.add_argument("--seed", type=int, default=1, help="determines the contacts")
     parser.add_argument("--flood", action="store_true", help="add a flooding robot")
-    parser.add_argument("--capacity-mbit-s", type=float, default=25, help="for `rate-limit`")
+    parser.add_argument("--capacity-mbit-s", type=float, default=50, help="for `rate-limit`")
     parser.add_argument(
         "--upgrade-to",
         type=resolve_path,
