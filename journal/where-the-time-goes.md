@@ -53,3 +53,8 @@ Each had the final replicas, all gateways and decisions, and three or four fleet
 | 8,000 | 3 of 8 | Steady p99 of 95 to 116 ms in all sites, but recovery took 0.2 to 3.9 s, with up to 90% of a host busy |
 
 So the run had 5,000 robots on a host. The rehearsals' hosts lost at most 6% of their time, and gave no warning of what 200 hosts would lose.
+
+## The question for a second run
+
+Since the first, robots no longer poll in a stall, gateways serve their backlog by priority, and notices precede a revocation's block. One machine cannot show
+whether that shortens the tail on hosts that lose CPU time, or what the announcements of 1,200 revocations a second cost with 643 gateways. The layout stays the same.
