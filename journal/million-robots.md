@@ -1,7 +1,39 @@
 # 1,000,000 robots on 1,000 machines
 
 `scale-rehearsals.md` ended with two failed halves: replicas that committed 2.3 blocks a second in the burst, and fleet hosts that were
-73% busy. `docs/performance/scale.md` has the conditions and results of the run that followed the block log, hashed proposals and mailboxes.
+73% busy. The next section has the conditions and results of the run that followed the block log, hashed proposals and mailboxes.
+
+## 1,000,000 robots on 1,000 machines
+
+Seven replicas with default settings served 1,000,928 simulated robots, in one run of commit 37e86d3. No promise from P1 to P4 was
+violated, and no robot lost its lease outside a deliberate stall. Misses are in bold.
+
+| | Limit | Fleet | Median site | Worst site | Sites over the limit, of 992 |
+|---|--:|--:|--:|--:|--:|
+| Renewal p99, steady (ms) | 300 | 213 | 212 | **301** | 1 |
+| In the 10 s with 5,000 separate revocations in 5 s | 300 | 219 | 217 | **430** | 14 |
+| 3 to 9 s after all replicas stalled for 3 s | 300 | 213 | 212 | **350** | 2 |
+| Degraded time before the stall (%) | 0.01 | 0.00003 | 0 | **0.018** | 1 |
+| Recovery from the stall, peers included (ms) | 1,500 | | 400 | **2,670** | 63 |
+
+The site with 430 ms ran on a host that lost 44% of its CPU time to other tenants. In the burst, the acknowledgement p99 was
+1,311 ms, and the p99 from submission to distrust was **578 ms** (target 500).
+
+The replicas had eight cores each, and two signed stale state and equivocated. Each of 992 two-core hosts ran a site of 1,009 robots on
+the `warehouse` radio, and its two gateways. Round trips were 40 ms between replicas and 70 ms to the sites, with 12,500 decisions a minute.
+The run is lighter than the reference workload: sites are equal and share a host with their gateways, the burst is spread over the
+fleet, the links add no loss, and the checker does not pool the replicas' signatures.
+
+### The current version with the same 1,984 gateways
+
+That run has not been repeated since the attestation interval fell from 155 to 100 ms. One smaller run had the same gateways, decisions and
+faults. It measured 26 sites of 138 robots with three neighbours each; the other sites ran on overloaded hosts, and only loaded the replicas.
+
+| | Median site | Worst site |
+|---|--:|--:|
+| Renewal p99, steady (ms) | 179 | 196 |
+| In the burst | 177 | 195 |
+| Recovery from each of four stalls (ms) | 370 to 890 | 1,070, 1,020, **3,270**, **1,570** |
 
 ## Layout
 

@@ -58,3 +58,48 @@ So the run had 5,000 robots on a host. The rehearsals' hosts lost at most 6% of 
 
 Since the first, robots no longer poll in a stall, gateways serve their backlog by priority, and notices precede a revocation's block. One machine cannot show
 whether that shortens the tail on hosts that lose CPU time, or what the announcements of 1,200 revocations a second cost with 643 gateways. The layout stays the same.
+
+## Commit 257bec42
+
+The same layout with another seed, 648 gateways, and other hosts. It is one run, with 32.7 million renewals and without a violation.
+**The hosts lost less CPU time than before, so the tail's gain is not the product's alone.** The column of undisturbed hosts compares better.
+
+| Phase | Limit | Typical | Slowest 1% | Half of the sites | 90% | Last | The 102 sites on undisturbed hosts: half, 90%, last | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|---|
+| Boot to first lease | 130 | | 2,300 | | | | | Probably waiting, because gateways now pace starts |
+| Renewal, steady | 38; p99 53 | 73 | 140 | 125 | 141 | 309 | 123, 128, 136 | Slower hosts |
+| Renewal, 5,000 revocations | the same | 80 | 154 | 142 | 155 | 354 | 137, 148, 155 | Slower hosts |
+| Submission to distrust, steady | 88 | | 181 | 110 | 160 | 255 | | Not broken down |
+| The same, 5,000 revocations | 88 | | 246 | 188 | 253 | 694 | | Not broken down |
+| Acknowledgement, steady | 830 | | 1,278 | 1,174 | 1,287 | 1,493 | | Waiting for the receipt delay and a paced block |
+| Recovery from a 3 s stall | 71 | | | 290 | 660 | 4,150 | 260, 580, 880 | Slower hosts; else probably more work, in sites that changed |
+
+Distrust no longer waits for agreement, so its limit lacks those 60 ms.
+
+| Share of the hosts' CPU time while steady, % | Computing | Kernel, mostly sending | Disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|
+| Replica hosts: median | 7.1 | 11.2 | 0.3 | 4.4 | 77 |
+| Fleet hosts: median | 25 | 19 | 0.01 | 5.1 | 48 |
+| Fleet hosts: 90th percentile of each column | 30 | 22 | 0.02 | 27 | 63 |
+| Fleet hosts: maximum of each column | 39 | 25 | 0.04 | 60 | 70 |
+
+The robots took 388 cores, 251 of them in the product's code, and the gateways 187.
+
+| On comparable terms | First run | Second |
+|---|--:|--:|
+| Distrust p99 of the median site, steady and in the burst | 425, 566 | 110, 188 |
+| Highest airtime during the stall, us for each robot-second | 3,800 | 1,590 |
+| Renewal p99 of the median site on undisturbed hosts | 111 | **123** |
+| Its recovery | 210 | **260** |
+| Worst steady renewal p99, on hosts that lost 15 to 30% | 975 | 174 |
+| Boot to first lease, p99 | 1,300 | **2,300** |
+
+The causes of the worse renewal and recovery are not known. The undisturbed sites differ between the runs.
+
+## What stands in the way
+
+- **Recovery:** 72 sites missed 500 ms, some on undisturbed hosts. In virtual time, 27 of 32 seeds of a site with 125 decisions a minute recover in 110 ms, and
+  five in 430 to 520. The likely cause is a new version at the end of the stall, whose downloads robots spread over 300 ms. That spread suits 300 robots on an access point, and 60 need
+  a fifth of it. The gateway knows each access point's robots, and could send the spread with its push. That was not tried.
+- **Renewals:** the median is 1.9 times its limit, and the p99 2.3 times on undisturbed hosts. The hosts wait, mostly for the attestation interval of 25 ms and the slowest of five feeds.
+- **The last sites** share a host with their only gateways, and that host lost up to 60% of its time.
