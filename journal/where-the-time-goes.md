@@ -103,3 +103,15 @@ The causes of the worse renewal and recovery are not known. The undisturbed site
   a fifth of it. The gateway knows each access point's robots, and could send the spread with its push. That was not tried.
 - **Renewals:** the median is 1.9 times its limit, and the p99 2.3 times on undisturbed hosts. The hosts wait, mostly for the attestation interval of 25 ms and the slowest of five feeds.
 - **The last sites** share a host with their only gateways, and that host lost up to 60% of its time.
+
+## The reference workload on one machine
+
+`warehouse+byzantine+incident` with seed 7401 ran in real time on 32 idle cores, alternately for the two commits. No run had a violation or degraded time.
+
+| | 2f2f2b46 | 257bec42 |
+|---|--:|--:|
+| Worst site's renewal p99, ms | 114, 112, 115 | 115, 111, 111 |
+| Submission to distrust, p99, ms | 387, 406, 401 | 184, 187, 198 |
+| Airtime, us for each robot-second | 1,115, 1,114, 1,118 | 1,094, 1,090, 1,089 |
+| Robot CPU, us a second | 231, 238, 225 | 224, 226, 241 |
+| Server CPU, us for each renewal | 1,202, 1,292, 1,200 | 1,235, 1,247, 1,298 |
