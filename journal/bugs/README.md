@@ -13,17 +13,18 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (7)
+## Partly fixed (8)
 
 - [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
 - [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
+- [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
 - [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
 - [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (414)
+## Fixed (413)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -234,7 +235,6 @@ mechanism or the release that had it is gone.
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)
 - [A mounted key file stopped the replica at the next rotation](mounted-key-file-stops-rotation.md)
 - [A note of two lines in another column fails a change](multiline-cell-fails-change.md)
-- [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
 - [A compromised neighbour keeps robots at a gateway that withholds](neighbour-keeps-robot-at-withholding-gateway.md)
 - [New directories were not durable](new-directory-never-synced.md)
 - [A robot with ten revocations stays revoked after the all-clear of each](ninth-revocation-cannot-be-lifted.md)

@@ -1,6 +1,6 @@
 # A narrow downlink ends all leases for good
 
-- **Status:** fixed
+- **Status:** partly fixed: open for real agents in some runs
 - **Found by:** `testing/system/test_admission.py`, which was skipped for it.
 - **Symptom:** Twelve agents shared 24 kbit/s with a queue of 1,500 bytes. They had a lease for 0 to 95% of the time. In virtual time they had one for
   54 to 96%, and after one change of the site for at most 5%, without recovery.
@@ -15,4 +15,5 @@
   Runs agreed by the minute because all hash chains end at one instant of it, and every robot then needs a certificate.
 - **Fix:** [Each of the six](../admission.md#a-second-reading).
 - **Remains:** Twelve certificates take 15 s of this link, and a lease lasts 3 s. So leases lapse after a change, and return within 20 to 40 s.
-- **Test:** `narrow_downlink.rs` in the robot's tests has the link in virtual time, with a change of the site.
+  Without a change, real agents had a lease for 69% of the time in one of three CI runs, against a limit of 80. The cause is not known.
+- **Test:** `test_admission.py` is an expected failure in such a run. `narrow_downlink.rs` in the robot's tests has the link in virtual time, with a change of the site.
