@@ -42,7 +42,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Test | Before | Now | Reason |
 |---|---|---|---|
 | The benchmark of 200 real agents | 12 Mbit/s | 50 Mbit/s | The agents [disagree with the simulator](network-emulation.md#with-syncs) on slower channels. That is a known issue. |
-| Leases for 80% of the time in `test_admission.py` | Required | An expected failure when missed | It had 69% and 31% in two of four CI runs, so [the bug is open again](bugs/narrow-downlink-ends-all-leases.md). Shedding and recovery are still required. |
+| Leases for 80% of the time in `test_admission.py` | Required | An expected failure when missed | It had 69, 31 and 24% in three of five runs, so [the bug is open again](bugs/narrow-downlink-ends-all-leases.md). Shedding and recovery are still required. |
 | Stale leases with a wall clock that is 60 s slow | Cause no measurement | The case has fresh leases | It cannot be told from a backward step. |
 | A stalled gateway's refusal for a failover | Any request, for 80 ms | A scheduled sync, and not the poll after it | [Stall traffic](stall-traffic.md) |
 | The alerts' metrics in the walkthrough | Each has a series, except one counter | A replica's labelled metric need only be declared | Four new ones have no series until a grant ends or a limit refuses. |

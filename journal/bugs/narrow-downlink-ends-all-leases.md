@@ -15,5 +15,5 @@
   Runs agreed by the minute because all hash chains end at one instant of it, and every robot then needs a certificate.
 - **Fix:** [Each of the six](../admission.md#a-second-reading).
 - **Remains:** Twelve certificates take 15 s of this link, and a lease lasts 3 s. So leases lapse after a change, and return within 20 to 40 s.
-  Without a change, real agents had a lease for 69% and 31% of the time in two of four CI runs, against a limit of 80. The cause is not known.
+  Without a change, real agents had a lease for 69, 31 and 24% of the time in three of five runs, against a limit of 80. The cause is not known.
 - **Test:** `test_admission.py` is an expected failure in such a run. `narrow_downlink.rs` in the robot's tests has the link in virtual time, with a change of the site.
