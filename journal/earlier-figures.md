@@ -1,6 +1,6 @@
-# Figures of versions 0.1 and 0.2
+# Figures of earlier versions
 
-The performance pages published these figures before the block log and the timed key proofs. They ran on a shared 32-core AMD EPYC
+The performance pages published the figures of versions 0.1 and 0.2 before the block log and the timed key proofs. They ran on a shared 32-core AMD EPYC
 virtual machine, and the text is as published.
 
 ## Restart and catch-up of version 0.1 with 1,000,000 robots
@@ -154,3 +154,68 @@ load average of about 100, so a release build on an idle machine is faster.
 
 So a decision adds 69 bytes to a backup, or 1.8 GB a year at 50 a minute. The generated reasons differ only in a number;
 varied text takes more.
+
+## Version 0.4
+
+These were measured before the sync exchange, with the suite `ml-dsa-44`.
+
+### One faulty gateway
+
+These are the conditions of the `faulty_gateway` tests, in virtual time on seeds 301 to 310. A third of the robots are revoked 8 s after the
+fault begins. Cells have the mean and the worst degraded time in percent.
+
+| The first gateway | 60 robots per access point, first 5 s | 250 robots, first 5 s | 250 robots, afterwards |
+|---|--:|--:|--:|
+| Dies | 0 | 0.002, 0.02 | 0.0004, 0.003 |
+| Restarts | 0 | 1.0, 6.7 | 0.0002, 0.002 |
+| Withholds key proofs | 0.0005, 0.004 | 1.6, 13 | 0.002, 0.005 |
+| Delays by 500 ms | 0.007, 0.05 | 4.9, 15 | 0.04, **0.36** |
+| Sends false notices | 1.3, 1.8 | 5.4, 8.4 | 0.001, 0.007 |
+
+With 60 robots, none was degraded afterwards.
+
+**A failover among 250 robots** overloads the channel for about 2 s if they are also downloading a certificate. The renewal p99 then reaches 900 ms.
+
+### Misses of the field scenarios
+
+| Case | Miss | Test in `field_misses::`, expected to fail |
+|---|---|---|
+| `overload` | The tests leave the fleet half of the capacity that it needs, which is less than [the scenario does](../docs/performance/radio.md). Then robots lack a lease for about half of the time, and 40% of the airtime is useful, against a target of 80%. | `overload_ends_no_lease`, `overload_keeps_most_airtime_useful` |
+
+In virtual time on seeds 5001 to 5010, `withholding-gateway`, `early-contacts`, `lost-uplink`
+and 1% wide-area loss did not run on those seeds. `crowded-zone` passes on nine, and the other cases on all ten.
+
+### Rooflines of the reference workload
+
+These are the best values that the design allows, by calculation.
+
+| Resource | Limit |
+|---|---|
+| Renewal p99 on `lan` | 25 ms: one chain step |
+| Renewal p99 on `warehouse` | About 65 ms without loss: one step, 35 ms from the farthest replica, one radio hop |
+| Recovery on `warehouse` | 195 ms of airtime for 60 certificates, overlapping a poll interval of up to 300 ms |
+| Radio | 3.4 kB/s: 2.5 for renewals, a third of which carry five signatures, and 0.9 for key proofs |
+| Radio in an incident | 8.1 kB/s: every renewal carries five signatures |
+| Robot CPU | 46 µs/s with warm caches, of which 33 verify signatures |
+
+### Its misses
+
+- **Bytes.** The radio needs more than the roofline above, although frames and airtime meet their targets. The opt-in
+  [FN-DSA-512 suite](../docs/performance/gateway.md#signature-suites) has smaller certificates.
+- **Robot CPU.** The roofline assumes warm caches, which 4,000 robots in one process do not have.
+- **Acknowledgement and recovery on `lan`.** Recovery is about as fast as on `warehouse`, so the network is not its limit.
+- **A 1.5 s stall** slowed one robot in one run.
+- **Slow replicas and floods.** Three of nine runs exceed 1.25 times the p99 without a fault.
+- **The load generator fell behind** in the third `approaching` run and the first boot without pair keys. They had 0.45% and 0.04% degraded time.
+
+### Memory under faults
+
+`qlease-chaos run scenarios/scale/soak.toml`, changed to one hour with 358 robots, had 173 faults, 2,778 decisions and no violation.
+The table gives mean resident MiB of the largest process of each kind that never restarted. Its commit, `f9f82d7`, allocated each
+[contact history](../docs/exposure.md) at once.
+
+| Ten minutes up to minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|--:|--:|--:|--:|--:|--:|
+| Replica | 28.6 | 33.6 | 33.7 | 34.8 | 35.5 | 35.3 |
+| Gateway | 21.3 | 24.1 | 25.3 | 26.0 | 26.2 | 26.3 |
+| Real agent, in a separate cluster with faults | 15.2 | 15.4 | 15.6 | 15.6 | 15.6 | 15.6 |
