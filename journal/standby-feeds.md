@@ -17,7 +17,7 @@ or 220 ms with parity. A time batch costs nearly as much as a version.
 
 Fewer versions would lengthen acknowledgements, and shorten no version's transfer. Fetching each signature once for the
 site would halve the load, but each gateway would then depend on the other. Neither was built. Instead, the two feeds
-beyond a quorum go on [standby](../docs/protocol/feed.md#standby). The p99 in ms, in virtual time without neighbours, seeds 1 to 3:
+beyond a quorum go on [standby](../docs/protocol/feed.md#congestion). The p99 in ms, in virtual time without neighbours, seeds 1 to 3:
 
 | Design | 0 Byzantine, no loss, burst | 0 Byzantine, 1%, burst | 2 Byzantine, no loss, steady | 2 Byzantine, 1%, steady |
 |---|---|---|---|---|

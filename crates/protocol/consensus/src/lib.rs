@@ -5,7 +5,7 @@
 //! It has no sockets, files or clocks, and exports no Malachite type. The caller stores the vote
 //! log, carries messages and fetches blocks that it missed.
 //!
-//! `docs/protocol/consensus.md` specifies the protocol.
+//! `docs/protocol/consensus.md` describes the protocol.
 
 mod application;
 mod block;

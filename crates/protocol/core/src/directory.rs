@@ -1,4 +1,4 @@
-//! The gateway addresses of all sites, specified in `docs/protocol/join.md`.
+//! The gateway addresses of all sites, described in `docs/protocol/join.md`.
 
 use alloc::collections::BTreeMap;
 use alloc::string::String;

@@ -1,4 +1,4 @@
-//! The datagrams with which a robot asks to join and finds its site, specified in
+//! The datagrams with which a robot asks to join and finds its site, described in
 //! `docs/protocol/join.md`. They need no grant, and no reply is trusted.
 
 use alloc::string::String;

@@ -1,4 +1,4 @@
-//! Advisory records of which robots were near each other, specified in `docs/exposure.md`.
+//! Advisory records of which robots were near each other, described in `docs/exposure.md`.
 //!
 //! Nothing here reaches a replica or changes a lease or a verdict.
 

@@ -1,4 +1,4 @@
-//! The evidence with which a robot follows its moves between cells (R14), specified in
+//! The evidence with which a robot follows its moves between cells (R14), described in
 //! `docs/protocol/join.md`.
 //!
 //! An [`Itinerary`] names the robot's last departure from each cell that it has left. Each leads to a

@@ -1,4 +1,4 @@
-//! Requests for enrolment with a join token, specified in `docs/protocol/join.md`.
+//! Requests for enrolment with a join token, described in `docs/protocol/join.md`.
 //!
 //! A robot authenticates its ID and key hash with the token's secret. Gateways store the request
 //! without being able to verify or alter it, and the approving operator verifies it.

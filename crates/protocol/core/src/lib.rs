@@ -2,7 +2,7 @@
 //!
 //! A [`Lease`] is a [`Grant`], a [`MerkleProof`] of that grant under a [`SiteHeader`], and a
 //! [`Certificate`] in which a quorum of replicas attests the header. [`Lease::verify`] checks it
-//! against a [`TrustBundle`] without any I/O. Rule numbers (R1 to R11) refer to
+//! against a [`TrustBundle`] without any I/O. Rule numbers (R1 to R16) refer to
 //! `docs/protocol/rules.md`.
 //!
 //! The crate reads no clock and opens no socket or file. Without the `std` feature it needs only

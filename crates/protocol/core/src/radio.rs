@@ -1,4 +1,4 @@
-//! The datagrams between a robot and a gateway, specified in `docs/protocol/radio.md`.
+//! The datagrams between a robot and a gateway, described in `docs/protocol/radio.md`.
 //!
 //! A robot sends a [`Request`] for an *object*: a [`LeaseUpdate`], a
 //! [`TimeCertificate`](crate::TimeCertificate) or an [`EpochChange`](crate::EpochChange), encoded

@@ -1,4 +1,4 @@
-//! The authenticated datagrams between a robot and a gateway, specified in
+//! The authenticated datagrams between a robot and a gateway, described in
 //! `docs/protocol/sessions.md`. The [`sync`] module describes the exchange.
 //!
 //! A session tells a gateway which robot sent a datagram. It gives the robot no reason to trust the

@@ -1,4 +1,4 @@
-//! Advisory robot status, specified in `docs/protocol/gateway.md`.
+//! Advisory robot status, described in `docs/protocol/gateway.md`.
 //!
 //! Robots report to their gateway, and operators read the reports from the gateways. Nothing here
 //! reaches a replica or changes a lease or a verdict.

@@ -4,7 +4,7 @@
 //! I/O: the caller supplies datagrams, clock readings and a random seed, so the agent, the bindings
 //! and the simulators all run the same code. Without the `std` feature it needs only `alloc`.
 //!
-//! Rule numbers (R1 to R11) refer to `docs/protocol/rules.md`.
+//! Rule numbers (R1 to R16) refer to `docs/protocol/rules.md`.
 
 #![cfg_attr(not(any(feature = "std", test)), no_std)]
 

@@ -1,7 +1,7 @@
 //! The robot's link to one gateway: its address, its cookie and its session.
 //!
 //! A renewal needs no session: without one, a request is sent plain. `docs/protocol/sessions.md`
-//! specifies the handshake.
+//! describes the handshake.
 //!
 //! Any host can answer a hello. But a gateway derives the same key after a restart, so the robot *pins* its
 //! first key, and the agent stores that pin. It uses another key only until a welcome shows that the gateway still has the pinned one.

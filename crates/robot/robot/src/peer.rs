@@ -8,7 +8,7 @@
 //! 2. a pair key, bound to the hashes of both robots' public keys;
 //! 3. a key proof: a MAC under the pair key over a time in the last 3 s.
 //!
-//! All three come through the gateways, which are untrusted. `docs/protocol/peers.md` specifies them.
+//! All three come through the gateways, which are untrusted. `docs/protocol/peers.md` describes them.
 
 mod application;
 mod approach;

@@ -5,7 +5,7 @@
 //! has sockets or clocks. [`run`] gives each a thread and connects them to the network, while
 //! [`Replica`] joins them into one deterministic state machine for simulations.
 //!
-//! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R11.
+//! `docs/protocol/replica.md` describes the protocol, and `docs/protocol/rules.md` states R1 to R16.
 
 mod attested_time;
 mod attester;

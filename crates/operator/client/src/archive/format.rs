@@ -15,9 +15,10 @@ use super::ArchiveError;
 use super::final_block::FinalBlock;
 
 pub(super) const MAGIC: &[u8] = b"qlease-archive/2\n";
-/// Format 1 has one part, without compression and with whole log entries.
+/// Format 1, of releases 0.1 and 0.2, is a valid first part. Its frames are uncompressed: the genesis state with the
+/// last record, five receipts and the number of epoch changes; each epoch change; and each whole log entry.
 pub(super) const FORMAT_1_MAGIC: &[u8] = b"qlease-archive\n";
-/// Starts the optional trailer of a body, which readers of release 0.3 ignore. The export time follows.
+/// Starts the optional trailer of a body. The export time follows.
 pub(super) const TIME_TRAILER_TAG: [u8; 8] = *b"exported";
 /// A header can hold the genesis state and a block.
 const FRAME_SIZE_MAX: usize = RESPONSE_SIZE_MAX + PAYLOAD_SIZE_MAX;
