@@ -7,7 +7,7 @@
   the second: "it was applied, or must be proposed again". The cluster applies that proposal if it was approved earlier.
 - **Cause:** the fix of [approve-counts-unusable-approvals](approve-counts-unusable-approvals.md). `check_approvable` in
   `crates/qlease/src/commands/client/decision.rs` requires the current configuration version. `change_configuration` in
-  `crates/protocol/registry/src/block.rs` also accepts an addition whose version only other additions have followed.
+  `crates/protocol/registry/src/block/configuration.rs` also accepts an addition whose version only other additions have followed.
 - **Runs:** 3 of 3 with the trigger, and 0 of 2 with `--control` (both approvals precede the first submission). Release 0.3.0 passes.
 - **Test:** `testing/system/test_approvals.py`.
 - **Fix:** an older addition can be approved while its operator can still be added. The client cannot tell whether only additions
