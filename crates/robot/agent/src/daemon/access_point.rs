@@ -22,7 +22,7 @@ use neli::router::synchronous::NlRouter;
 use neli::utils::Groups;
 use qlease_core::session::AccessPointId;
 
-use super::agent::SharedAgent;
+use super::shared_agent::SharedAgent;
 
 /// For this long after roaming, the robot's samples count for its previous access point.
 pub const ACCESS_POINT_POLL_INTERVAL: Duration = Duration::from_secs(2);

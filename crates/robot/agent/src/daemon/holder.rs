@@ -12,7 +12,7 @@ use qlease_detection::SCAN_AGE_MAX;
 use qlease_robot::RobotKey;
 use qlease_robot::holder::{AgedPose, HolderEvidence, MESSAGE_SIZE, compute_time_nonce};
 
-use super::agent::{SharedAgent, export_lease};
+use super::shared_agent::{SharedAgent, export_lease};
 use crate::discovery::DiscoveryClient;
 use crate::protocol::{ErrorCode, RequestError};
 

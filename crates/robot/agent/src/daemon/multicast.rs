@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use qlease_core::radio::DATAGRAM_SIZE_MAX;
 
-use super::agent::SharedAgent;
+use super::shared_agent::SharedAgent;
 use crate::{join_multicast_group, open_multicast_socket};
 
 /// How often the membership is renewed, because the route to the gateways can appear or change.

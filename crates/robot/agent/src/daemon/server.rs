@@ -17,8 +17,8 @@ use tokio::task::JoinSet;
 use tokio::time::MissedTickBehavior;
 use tokio_util::codec::{FramedRead, LinesCodec};
 
-use super::agent::SharedAgent;
 use super::contacts::ConnectionId;
+use super::shared_agent::SharedAgent;
 use crate::protocol::{ErrorCode, REQUEST_SIZE_MAX, Request, RequestError, Response, Update};
 use crate::request_socket::RequestSocket;
 

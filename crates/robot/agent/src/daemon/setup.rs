@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 pub(super) use self::reload::FileWatcher;
 use self::search::SiteSearch;
-use super::agent::SharedAgent;
+use super::shared_agent::SharedAgent;
 use crate::cell_state::CurrentCell;
 use crate::discovery::DiscoveryClient;
 use crate::gateways::REMAINING_LOOKUP_TIMEOUT;

@@ -16,7 +16,7 @@ use qlease_core::zone_names::ZoneTable;
 use qlease_core::{Digest, GrantTable, MonotonicTime, TrustBundle};
 use qlease_robot::{GatewayPin, PairKeyRecord};
 
-use super::agent::SharedAgent;
+use super::shared_agent::SharedAgent;
 use crate::StateDirectory;
 
 /// How often changes are written. A crash costs one key exchange for each newer pair key, and a shorter
