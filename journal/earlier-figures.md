@@ -219,3 +219,15 @@ The table gives mean resident MiB of the largest process of each kind that never
 | Replica | 28.6 | 33.6 | 33.7 | 34.8 | 35.5 | 35.3 |
 | Gateway | 21.3 | 24.1 | 25.3 | 26.0 | 26.2 | 26.3 |
 | Real agent, in a separate cluster with faults | 15.2 | 15.4 | 15.6 | 15.6 | 15.6 | 15.6 |
+
+### An incident between continents
+
+`scenarios/field/intercontinental-incident.toml` on 12 four-core hosts in four locations, with round trips to 225 ms between them. Replicas 0 and 4
+were Byzantine, and 2,880 robots in 24 sites saw 1,200 revocations in 4 s. Each column is one run, and none had a violation.
+
+| Loss between locations | 0.1% | 1% | 1% |
+|---|--:|--:|--:|
+| p99, steady (ms) | 182 | 188 | 189 |
+| p99 in the 10 s with the burst | 188 | 188 | 196 |
+| Degraded time in those 10 s | 0 | 0.009% | 0 |
+| Acknowledgement p99 in the burst (ms) | 2,130 | 2,867 | 2,441 |

@@ -957,7 +957,25 @@ components:
         missing_cells: { $ref: "#/components/schemas/MissingCells", description: The cells that did not answer the preview }
         cell_progress: { type: object, description: The step that each named cell's decisions have reached, additionalProperties: { enum: [null, submitted, committed, acknowledged] } }
         id: { type: string }
-        state: { enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable, incomplete] }
+        state:
+          enum: [previewed, replaced, sending, submitted, committed, acknowledged, effective, rejected, refused, not_sent, outcome_unknown, needs_confirmation, discarded, other_cluster, unverifiable, incomplete]
+          description: |
+            | State | Meaning | Status of `submit` |
+            |---|---|---|
+            | previewed | Nothing is signed. | |
+            | replaced | The preview was edited. | 410 |
+            | sending, submitted, committed | It is signed, has reached a correct replica, or is on its disk. | |
+            | acknowledged | Five receipts report every ID as applied. | 200 |
+            | effective | The removed trust has ended on every robot. | 200 |
+            | rejected | Some IDs were not applied, or have been undone. | 409 |
+            | refused | The replicas did not accept it. | 409 |
+            | incomplete | A cell did not get it. | 409 |
+            | needs_confirmation | A robot has gained trust since, so it is not resent. | 409 |
+            | discarded | Its file was deleted. A replica that has it can still commit it. | 409 |
+            | other_cluster | It was signed before a recovery, or for another cluster. | 409 |
+            | unverifiable | It was applied, but the key can no longer read whether it holds. | 409 |
+            | not_sent | No replica of a cell was reachable for 10 s. | 503 |
+            | outcome_unknown | Too few receipts arrived within 10 s, or 70 s on a slow link. | 504 |
         replaced_by: { type: [string, "null"], description: "The ID of the edited preview, unless the edit failed or is in progress" }
         is_resending: { type: boolean, description: The first attempt timed out and the console keeps sending the decisions }
         is_effective: { type: boolean, description: "The trust that the applied entries removed has ended, even if other IDs were rejected" }
