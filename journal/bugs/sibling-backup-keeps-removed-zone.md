@@ -2,7 +2,7 @@
 
 - **Status:** obsolete with the [exact restore](../exact-restore.md)
 - **Found by:** a model that wrote none of the code.
-- **Promise:** A restore [revokes](../../docs/backups.md#apply-a-longer-backup) a robot that was enrolled before the first restore, with a
+- **Promise:** A restore revokes a robot that was enrolled before the first restore, with a
   zone that the backup does not grant.
 - **Symptom:** Cluster A admitted a robot to a zone and removed it again. B was recovered from all of that. C was recovered from an earlier
   backup, and ran `robot import --update` with an export from before the removal. Restoring B's backup into C exited with 0, and left the
