@@ -3,7 +3,15 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { assertControlsFit, clickButton, cluster, page, PHONE_SIZE, waitForText } from "./fixture.js";
+import {
+  assertControlsFit,
+  clickButton,
+  cluster,
+  openRoute,
+  page,
+  PHONE_SIZE,
+  waitForText,
+} from "./fixture.js";
 
 /** WCAG 2.2, level AA. */
 const CONTRAST_MIN = 4.5;
@@ -47,7 +55,7 @@ test("every tone has enough contrast, in both colour schemes", async () => {
 
 test("every control of a choice and a preview fits a phone", async () => {
   await page.setViewportSize(PHONE_SIZE);
-  await page.goto(`${cluster.origin}/#/change`);
+  await openRoute("change");
   await page.getByLabel("Robot IDs").fill("please revoke north-0001, north-0002 and north-O003");
   await clickButton("Preview");
   await clickButton("Select all");

@@ -4,15 +4,21 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { connect, createServer } from "node:net";
-import { join } from "node:path";
 import { pipeline } from "node:stream";
 import { test } from "node:test";
 
-import { callApi, clickButton, cluster, page, pageErrors, waitForText } from "./fixture.js";
+import {
+  callApi,
+  clickButton,
+  cluster,
+  getPath,
+  joinRobot,
+  openRoute,
+  page,
+  pageErrors,
+  waitForText,
+} from "./fixture.js";
 
-const getPath = (name) => join(cluster.directory, name);
-const joinRobot = (id) =>
-  cluster.runCommand("agent", "join", id, "--token-file", getPath("token"), "--dir", getPath(id));
 const listEnrolledIds = () => cluster.runCommand("robot", "list", "--label", "lot=1").map(({ id }) => id);
 
 function createDeferred() {
@@ -50,9 +56,9 @@ test("only the pairs of ID and key that the operator ticked are selected", async
   const terms = { site: "north", zones: ["zone-0"], labels: "lot=1", count: 2, lifetime_s: 3600 };
   const { id, token_file: text } = (await callApi("/join-tokens", terms)).result;
   writeFileSync(getPath("token"), text);
-  ["first", "second", "third"].forEach(joinRobot);
+  for (const robotId of ["first", "second", "third"]) joinRobot(robotId);
   await page.goto(cluster.url);
-  await page.goto(`${cluster.origin}/#/join/${id}`);
+  await openRoute(`join/${id}`);
   assert.equal(await page.getByLabel("Select first").isChecked(), false);
   await clickButton("Select all");
   joinRobot("late");
@@ -136,7 +142,7 @@ test("an approval cannot be repeated until the waiting list shows its result", a
   writeFileSync(getPath("token"), text);
   joinRobot("slow-1");
   await page.goto(cluster.url);
-  await page.goto(`${cluster.origin}/#/join/${id}`);
+  await openRoute(`join/${id}`);
   const { promise: approvalRoute, resolve: holdApproval } = createDeferred();
   await page.route("**/approve", (route) => holdApproval(route));
   await page.getByLabel("Select slow-1").check();

@@ -1,7 +1,6 @@
 // One console for the two cells of `qlease dev --cells`, also while all servers of one are paused.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import {
@@ -10,6 +9,10 @@ import {
   clickButton,
   clickLink,
   cluster,
+  confirmChange,
+  getPath,
+  listRevokedIds,
+  openRoute,
   page,
   pageErrors,
   PHONE_SIZE,
@@ -19,12 +22,9 @@ import {
 } from "./fixture.js";
 
 const signalSouth = (signal) => cluster.signalNodes(cluster.listCellNodes("south"), signal);
-const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
 const waitForRow = (pattern) => page.getByRole("row", { name: pattern }).first().waitFor();
 const waitForNoBanner = (text) =>
   page.locator("#cluster-alert").getByText(text).waitFor({ state: "detached" });
-const listRevokedIds = (cell) =>
-  cluster.runCommand("robot", "list", "--status=revoked", "--cell", cell).map(({ id }) => id);
 /** Runs a change with the configuration of one cell, as an operator on site does. */
 const changeOnSite = (cell, ...args) =>
   cluster.runProgram(
@@ -33,7 +33,7 @@ const changeOnSite = (cell, ...args) =>
     "--yes",
     "--timeout=60",
     "--config",
-    join(cluster.directory, "cells", cell, "operator.toml"),
+    getPath("cells", cell, "operator.toml"),
   );
 
 async function previewRevocation(fields) {
@@ -43,10 +43,7 @@ async function previewRevocation(fields) {
   await clickButton("Preview");
 }
 
-async function confirmPreview(buttonName) {
-  await page.getByLabel("Reason").fill("lidar fault");
-  await clickButton(buttonName);
-}
+const confirmPreview = (buttonName) => confirmChange(buttonName, "lidar fault");
 
 test("every page covers both cells and names the cell of each row", async () => {
   await page.goto(cluster.url);
@@ -141,7 +138,7 @@ test("a revocation applies in the cell that answers, and reaches the other at it
   await saveScreenshot("cells-preview");
   await confirmPreview("Revoke 2 robots");
   await waitForRow(/^north acknowledged/);
-  assert.deepEqual(listRevokedIds("north"), ["north-0001"]);
+  assert.deepEqual(listRevokedIds("--cell", "north"), ["north-0001"]);
   await waitForText("Not acknowledged by cell south");
   await waitForText("2 robots (cell south)");
   assert.equal(await page.getByText(/✓|No robot trusts/).count(), 0);
@@ -149,7 +146,7 @@ test("a revocation applies in the cell that answers, and reaches the other at it
   signalSouth("SIGCONT");
   await waitForText("No robot trusts these robots any more");
   await waitForRow(/^south acknowledged 1/);
-  assert.deepEqual(listRevokedIds("south"), ["south-0001"]);
+  assert.deepEqual(listRevokedIds("--cell", "south"), ["south-0001"]);
   await waitForNoBanner("keeps sending");
 });
 
@@ -169,10 +166,10 @@ test("a console starts while a cell hangs, and saves a selector for that cell", 
   assert.equal(await page.getByText("No robot trusts").count(), 0);
   signalSouth("SIGCONT");
   await waitForNoBanner("reaches no quorum");
-  assert.deepEqual(listRevokedIds("north"), ["north-0001", "north-0002"]);
+  assert.deepEqual(listRevokedIds("--cell", "north"), ["north-0001", "north-0002"]);
   await waitForNoBanner("A kept revocation");
-  while (listRevokedIds("south").length < 2) await page.waitForTimeout(200);
-  assert.deepEqual(listRevokedIds("south"), ["south-0001", "south-0002"]);
+  while (listRevokedIds("--cell", "south").length < 2) await page.waitForTimeout(200);
+  assert.deepEqual(listRevokedIds("--cell", "south"), ["south-0001", "south-0002"]);
 });
 
 test("an ID in two cells raises an alert, and a preview shows both robots", async () => {

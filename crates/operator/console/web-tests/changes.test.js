@@ -10,6 +10,9 @@ import {
   clickButton,
   clickLink,
   cluster,
+  confirmChange,
+  getPath,
+  openRoute,
   page,
   pageErrors,
   previewOperation,
@@ -35,11 +38,6 @@ async function previewRevocation(ids, site, url = cluster.url) {
   if (site) await page.locator("[name=site]").selectOption(site);
   assert.equal(await page.locator("[name=zone]").inputValue(), "");
   await clickButton("Preview");
-}
-
-async function confirmChange(buttonName) {
-  await page.getByLabel("Reason").fill("test");
-  await clickButton(buttonName);
 }
 
 test("choosing a site chooses no zone, and the preview shows its filter", async () => {
@@ -163,7 +161,7 @@ test("lifting one revocation keeps a robot that another one covers revoked", asy
   const mixed = await callApi("/operations", { selector: { ids }, change: { action: "reinstate" } });
   assert.equal(mixed.status, 400);
   assert.match(mixed.result.message, /stolen key/);
-  await page.goto(`${cluster.origin}/#/decisions/${result.digests[0]}`);
+  await openRoute(`decisions/${result.digests[0]}`);
   await clickButton("Lift this revocation…");
   await confirmChange("Reinstate 1 robot");
   await waitForText("1 reinstated, 1 stays revoked");
@@ -206,7 +204,7 @@ test("a change that the operator may not make is named in the preview, or else r
 });
 
 test("a revoked observe-only robot is not enforcing", async () => {
-  const directory = join(cluster.directory, "agent");
+  const directory = getPath("agent");
   const record = cluster.runCommand(
     "agent",
     "init",

@@ -2,12 +2,22 @@
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 
-import { callApi, clickLink, cluster, page, pageErrors, saveScreenshot, waitForText } from "./fixture.js";
+import {
+  callApi,
+  clickLink,
+  cluster,
+  getMainText,
+  getPath,
+  joinRobot,
+  openRoute,
+  page,
+  pageErrors,
+  saveScreenshot,
+  waitForText,
+} from "./fixture.js";
 
-const getPath = (name) => join(cluster.directory, name);
 let records;
 
 const getChoiceButton = ({ key_hash: keyHash }) =>
@@ -16,21 +26,11 @@ const getChoiceButton = ({ key_hash: keyHash }) =>
 test("the page of a waiting robot leads to its token", async () => {
   const terms = { site: "north", zones: ["zone-0"], count: 9, lifetime_s: 3600 };
   writeFileSync(getPath("token"), (await callApi("/join-tokens", terms)).result.token_file);
-  records = ["a-1", "a-1", "b-1", "b-1", "c-1", "c-1"].map((id, index) =>
-    cluster.runCommand(
-      "agent",
-      "join",
-      id,
-      "--token-file",
-      getPath("token"),
-      "--dir",
-      getPath(`robot-${index}`),
-    ),
-  );
+  records = ["a-1", "a-1", "b-1", "b-1", "c-1", "c-1"].map((id, index) => joinRobot(id, `robot-${index}`));
   await page.goto(cluster.url);
-  await page.goto(`${cluster.origin}/#/robots/a-1`);
+  await openRoute("robots/a-1");
   await waitForText("It waits for approval.");
-  assert.doesNotMatch(await page.locator("main").innerText(), /qlease |Admit|Revoke/);
+  assert.doesNotMatch(await getMainText(), /qlease |Admit|Revoke/);
   await clickLink("Open its join token.");
 });
 

@@ -11,6 +11,7 @@ import {
   clickButton,
   clickLink,
   cluster,
+  openRoute,
   page,
   pageErrors,
   previewOperation,
@@ -138,7 +139,7 @@ test("a robot loses a zone and is admitted to it again", async () => {
     reason: "repair",
   });
   assert.ok(!(await getZones()).includes(zone));
-  await page.goto(`${cluster.origin}/#/robots/north-0030`);
+  await openRoute("robots/north-0030");
   await clickLink("Admit to zones…");
   await page.getByLabel("Zones to add or remove").fill(zone);
   await clickButton("Preview");

@@ -10,6 +10,7 @@ import {
   clickButton,
   clickLink,
   cluster,
+  openRoute,
   page,
   pageErrors,
   PHONE_SIZE,
@@ -64,7 +65,7 @@ test("contacts on any page are selected and revoked from the list", async () => 
   await page.route("**/contacts?*", (route) =>
     route.fulfill({ json: { ...result, contacts, statuses, sites } }),
   );
-  await page.goto(`${cluster.origin}/#/contacts/north-0007`);
+  await openRoute("contacts/north-0007");
   await waitForText("Revoke 0 robots…");
   await clickButton("Select all");
   await waitForText("Revoke 255 robots…");
@@ -90,7 +91,7 @@ test("contacts on any page are selected and revoked from the list", async () => 
 
 test("the controls of the contacts page fit a phone", async () => {
   await page.setViewportSize(PHONE_SIZE);
-  await page.goto(`${cluster.origin}/#/contacts/north-0007`);
+  await openRoute("contacts/north-0007");
   await waitForText("Revoke 0 robots…");
   await assertControlsFit("contacts");
   await page.setViewportSize(TABLET_SIZE);
@@ -111,7 +112,7 @@ test("the page of a slowed robot names its untrusted neighbour", { timeout: 4 * 
   // Neighbours change every few seconds, so most of the site is revoked.
   const ids = Array.from({ length: 80 }, (_, index) => `north-${String(index + 40).padStart(4, "0")}`);
   cluster.runCommand("robot", "revoke", ...ids, "--reason", "recall", "--yes");
-  await page.goto(`${cluster.origin}/#/robots/north-0007`);
+  await openRoute("robots/north-0007");
   const problem = page.locator(".alert", { hasText: "a neighbour is untrusted" });
   const link = problem.getByRole("link", { name: "(revoked)" }).first();
   assert.ok(ids.includes((await link.innerText({ timeout: 3 * TIMEOUT_MS })).split(" ")[0]));

@@ -10,6 +10,8 @@ import {
   callApi,
   clickLink,
   cluster,
+  getMainText,
+  openRoute,
   page,
   pageErrors,
   saveScreenshot,
@@ -20,7 +22,6 @@ import {
 /** Old data must be marked within this time. */
 const STALE_TIMEOUT_MS = 5000;
 
-const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
 const changeRobots = (...args) => cluster.runCommand("robot", ...args, "--reason", "test", "--yes");
 const listIds = async (query) => (await callApi(`/robots?${query}`)).result.robots.map(({ id }) => id);
 
@@ -141,7 +142,7 @@ test("a console that starts without a quorum calls the sites unknown", async (co
   const server = await cluster.startConsole();
   await page.goto(server.url);
   await waitForText("Sites and robots are unknown");
-  assert.doesNotMatch(await page.locator("main").innerText(), /no sites|Slowed/);
+  assert.doesNotMatch(await getMainText(), /no sites|Slowed/);
   cluster.signalThreeReplicas("SIGCONT");
   await waitForStatistic("Revoked", 60);
   await stopProcess(server.child);

@@ -3,7 +3,7 @@
 
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
-import { basename } from "node:path";
+import { basename, join } from "node:path";
 import { after, before } from "node:test";
 
 import { chromium } from "playwright-core";
@@ -70,6 +70,8 @@ export async function assertControlsFit(name) {
   assert.deepEqual(clippedControls, [], name);
 }
 
+export const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
+export const getMainText = () => page.locator("main").innerText();
 export const clickLink = (name) => page.getByRole("link", { name, exact: true }).click();
 export const clickButton = (name) => page.getByRole("button", { name }).click();
 export const waitForText = (text) => page.getByText(text).first().waitFor();
@@ -79,3 +81,16 @@ export const waitForStatistic = (name, value) =>
 export async function previewOperation(ids, change) {
   return `/operations/${(await callApi("/operations", { selector: { ids }, change })).result.id}/submit`;
 }
+
+export async function confirmChange(buttonName, reason = "test") {
+  await page.getByLabel("Reason").fill(reason);
+  await clickButton(buttonName);
+}
+
+export const getPath = (...names) => join(cluster.directory, ...names);
+export const listRevokedIds = (...options) =>
+  cluster.runCommand("robot", "list", "--status=revoked", ...options).map(({ id }) => id);
+
+/** Uses the token in the file `token` of the cluster's directory. */
+export const joinRobot = (id, directoryName = id) =>
+  cluster.runCommand("agent", "join", id, "--token-file", getPath("token"), "--dir", getPath(directoryName));

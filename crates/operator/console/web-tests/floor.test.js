@@ -10,6 +10,7 @@ import {
   clickButton,
   clickLink,
   cluster,
+  openRoute,
   page,
   pageErrors,
   PHONE_SIZE,
@@ -107,7 +108,7 @@ test("10,000 robots are selected by click, rectangle and keyboard", async () => 
   await page.route("**/positions", (route) =>
     route.fulfill({ json: { groups, unmatched: [], unlocated_count: 0, warnings: [] } }),
   );
-  await page.goto(`${cluster.origin}/#/floor/south`);
+  await openRoute("floor/south");
   await page.getByRole("combobox", { name: "Floor" }).selectOption({ label: "Unmapped floor ff" });
   await waitForText("● 10,000 normal");
   await waitForText("□ 10,000 proxied");
@@ -132,7 +133,7 @@ test("10,000 robots are selected by click, rectangle and keyboard", async () => 
 });
 
 test("gateways withhold positions while no quorum confirms the key", async () => {
-  await page.goto(`${cluster.origin}/#/floor/north`);
+  await openRoute("floor/north");
   await waitForText(/◆ [1-9]\d* revoked/);
   cluster.signalThreeReplicas("SIGSTOP");
   try {

@@ -1,12 +1,20 @@
 // Pages say what an input lacks, what a change leaves as it is, and who can do what a role cannot.
 
 import assert from "node:assert/strict";
-import { join } from "node:path";
 import { test } from "node:test";
 
-import { callApi, clickButton, cluster, page, pageErrors, saveScreenshot, waitForText } from "./fixture.js";
-
-const getMainText = () => page.locator("main").innerText();
+import {
+  callApi,
+  clickButton,
+  cluster,
+  getMainText,
+  getPath,
+  openRoute,
+  page,
+  pageErrors,
+  saveScreenshot,
+  waitForText,
+} from "./fixture.js";
 
 test("a shortened or wrong token gets a message, and the right one still works", async () => {
   await page.goto(`${cluster.origin}/#token=${cluster.token.slice(0, 20)}…`);
@@ -40,7 +48,7 @@ test("a wrong address or a short digest gets a plain message", async () => {
     await waitForText(expectedText);
     assert.doesNotMatch(await getMainText(), /Loading|deserialize|Invalid URL/, path);
   }
-  await page.goto(`${cluster.origin}/#/change?action=reinstate&revoked_by=0123abcd`);
+  await openRoute("change?action=reinstate&revoked_by=0123abcd");
   await clickButton("Preview");
   await waitForText('"0123abcd" is not a whole digest');
 });
@@ -49,7 +57,7 @@ test("a preview and the command line name the robots that a change leaves as the
   const runChange = (...args) => String(cluster.runProgram("robot", ...args, "--yes"));
   runChange("admit", "north-0001", "--to-zone", "zone-0");
   runChange("remove-zones", "north-0002", "--from-zone", "zone-0");
-  await page.goto(`${cluster.origin}/#/change?action=remove_zones&zones=zone-0&ids=north-0001,north-0002`);
+  await openRoute("change?action=remove_zones&zones=zone-0&ids=north-0001,north-0002");
   await clickButton("Preview");
   await waitForText("Nothing changes for 1 of 2 robots: not admitted to these zones.");
   await page.getByRole("row", { name: /north-0001.* changes/ }).waitFor();
@@ -79,7 +87,7 @@ test("each page says who can do what the console's role cannot, and does not off
     "--zone",
     "zone-0",
     "--out",
-    join(cluster.directory, "token"),
+    getPath("token"),
   );
   const [[{ digest }], [{ id: tokenId }]] = [
     (await callApi("/decisions?robot=north-0004")).result,
@@ -119,7 +127,7 @@ test("a robot's page offers only the actions that its state allows, and no comma
     ["north-0011", "reinstate it", ["Reinstate…"]],
     ["zoneless-1", "Admit it to a zone", ["Revoke…", "Admit to zones…", "Change the end…"]],
   ]) {
-    await page.goto(`${cluster.origin}/#/robots/${id}`);
+    await openRoute(`robots/${id}`);
     await waitForText(expectedText);
     assert.deepEqual(
       await page.locator("main .button", { hasText: "…" }).allInnerTexts(),
@@ -131,7 +139,7 @@ test("a robot's page offers only the actions that its state allows, and no comma
 });
 
 test("the Replicas page shows each disk, and a banner names one that is low", async () => {
-  await page.goto(`${cluster.origin}/#/replicas`);
+  await openRoute("replicas");
   await page
     .getByRole("cell", { name: /\d+% used/ })
     .nth(6)

@@ -9,6 +9,9 @@ import {
   clickButton,
   clickLink,
   cluster,
+  getMainText,
+  listRevokedIds,
+  openRoute,
   page,
   pageErrors,
   previewOperation,
@@ -21,8 +24,6 @@ const REASON = `=cmd() Ölspur ${"x".repeat(150)}`;
 const SPREADSHEET_CELLS =
   "Robot ID\tSeen by\nnorth-0001\tgate 1\nNORTH-0002\tgate 1\nnorth-OO03\tgate 2\nnorth-0004\tgate 2\n";
 
-const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
-const listRevokedIds = () => cluster.runCommand("robot", "list", "--status", "revoked").map(({ id }) => id);
 const revokeRobot = (id, reason) => cluster.runCommand("robot", "revoke", id, "--reason", reason, "--yes");
 const isFocused = (locator) => locator.evaluate((element) => element.matches(":focus"));
 
@@ -93,7 +94,7 @@ test("the Fleet page gives each site a verdict, and every page fits a tablet", a
     await openRoute(route);
     await waitForText(text);
     await assertPageFits(route.replace("/", "-"));
-    assert.doesNotMatch(await page.locator("main").innerText(), /\dT[\d:.]+Z/);
+    assert.doesNotMatch(await getMainText(), /\dT[\d:.]+Z/);
   }
 });
 

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { cpSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
@@ -11,14 +10,16 @@ import {
   clickButton,
   clickLink,
   cluster,
+  getMainText,
+  getPath,
+  joinRobot,
+  openRoute,
   page,
   pageErrors,
   saveScreenshot,
   TIMEOUT_MS,
   waitForText,
 } from "./fixture.js";
-
-const getPath = (...names) => join(cluster.directory, ...names);
 
 test("an operator creates a token, resolves a conflict and approves the waiting robots", async () => {
   await page.goto(cluster.url);
@@ -35,15 +36,7 @@ test("an operator creates a token, resolves a conflict and approves the waiting 
   await download.saveAs(getPath("token"));
   await saveScreenshot("join-tokens");
   const records = ["new-1", "new-2", "twin", "twin", "stranger"].map((id, index) =>
-    cluster.runCommand(
-      "agent",
-      "join",
-      id,
-      "--token-file",
-      getPath("token"),
-      "--dir",
-      getPath(`robot-${index}`),
-    ),
+    joinRobot(id, `robot-${index}`),
   );
 
   const [{ id }] = (await callApi("/join-tokens")).result;
@@ -132,8 +125,8 @@ test("a banner names the robot whose key is cloned", async () => {
   await waitForText(/key is cloned.*Revoke the robot/);
   cluster.runCommand("robot", "revoke", "new-1", "--reason", "clone", "--yes");
   await waitForText("The robot was revoked");
-  assert.doesNotMatch(await page.locator("main").innerText(), /Revoke the robot/);
-  await page.goto(`${cluster.origin}/#/robots?search=new-`);
+  assert.doesNotMatch(await getMainText(), /Revoke the robot/);
+  await openRoute("robots?search=new-");
   await page.getByRole("row", { name: /new-1.*cloned key/ }).waitFor();
   assert.equal(await page.getByRole("cell", { name: "cloned key" }).count(), 1);
   assert.deepEqual(pageErrors, []);

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import {
   clickLink,
   cluster,
+  openRoute,
   page,
   pageErrors,
   saveScreenshot,
@@ -56,7 +57,7 @@ test("without a quorum, a new robot page shows the mode that the gateways know",
   context.after(() => cluster.signalThreeReplicas("SIGCONT"));
   cluster.signalThreeReplicas("SIGSTOP");
   await waitForText("No quorum");
-  await page.goto(`${cluster.origin}/#/robots/south-0001`);
+  await openRoute("robots/south-0001");
   await waitForStatistic("Mode now", "slowed");
   await saveScreenshot("robot-without-quorum");
   assert.deepEqual(pageErrors, []);

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 
 import { stopProcess } from "./cluster.js";
@@ -10,6 +9,9 @@ import {
   callApi,
   clickButton,
   cluster,
+  getMainText,
+  getPath,
+  openRoute,
   page,
   pageErrors,
   previewOperation,
@@ -19,7 +21,6 @@ import {
 
 const REVOKE = { action: "revoke" };
 
-const getMainText = () => page.locator("main").innerText();
 const changeRobot = (...args) =>
   cluster.runCommand("robot", ...args, "--reason=test", "--timeout=60", "--yes");
 
@@ -85,7 +86,7 @@ test("after an invalid edit the old preview cannot be signed, but can be edited 
   const editPreview = (selector) => callApi("/operations", { selector, change: REVOKE, replaces });
   assert.equal((await editPreview({ ids: 8 })).status, 422);
   assert.equal((await callApi(submitPath, { reason: "test" })).status, 410);
-  await page.goto(`${cluster.origin}/#/change/${replaces}`);
+  await openRoute(`change/${replaces}`);
   await waitForText("That edit has made no new preview");
 
   const edits = await Promise.all([0, 1].map(() => editPreview({ ids: ["north-0008"] })));
@@ -93,7 +94,7 @@ test("after an invalid edit the old preview cannot be signed, but can be edited 
 });
 
 test("a result page finds the outcome in the log after the console restarts", async () => {
-  const options = ["--token-file", join(cluster.directory, "token")];
+  const options = ["--token-file", getPath("token")];
   writeFileSync(options[1], cluster.token, { mode: 0o600 });
   const server = await cluster.startConsole(cluster.configFile, ...options);
   await previewChange({ ids: "north-0009" }, { ...server, url: `${server.origin}/#token=${cluster.token}` });

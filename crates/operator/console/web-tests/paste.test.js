@@ -8,6 +8,8 @@ import {
   clickButton,
   clickLink,
   cluster,
+  confirmChange,
+  listRevokedIds,
   page,
   pageErrors,
   saveScreenshot,
@@ -19,7 +21,6 @@ const QUESTION = "Which robots do you mean?";
 const listSelectedIds = () =>
   page.locator("section", { hasText: "Robots at the time" }).getByRole("link").allInnerTexts();
 const listOfferedIds = () => page.getByRole("checkbox").evaluateAll((boxes) => boxes.map((box) => box.value));
-const listRevokedIds = () => cluster.runCommand("robot", "list", "--status", "revoked").map(({ id }) => id);
 
 async function previewText(text, action = "revoke") {
   await page.goto(cluster.url);
@@ -33,11 +34,6 @@ async function chooseAllIds() {
   await clickButton("Select all");
   await clickButton(/^Continue with/);
   await waitForText("Robots at the time of the preview");
-}
-
-async function confirmChange(buttonName) {
-  await page.getByLabel("Reason").fill("test");
-  await clickButton(buttonName);
 }
 
 test("text in any language selects nothing, is shown, and offers each of its IDs", async () => {

@@ -2,15 +2,21 @@
 
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { callApi, clickButton, cluster, page, pageErrors, TIMEOUT_MS, waitForText } from "./fixture.js";
-
-const getPath = (...names) => join(cluster.directory, ...names);
-const openRoute = (route) => page.goto(`${cluster.origin}/#/${route}`);
-const getMainText = () => page.locator("main").innerText();
+import {
+  callApi,
+  clickButton,
+  cluster,
+  getMainText,
+  getPath,
+  openRoute,
+  page,
+  pageErrors,
+  TIMEOUT_MS,
+  waitForText,
+} from "./fixture.js";
 
 /** Reads the robot until its mode is `expectedMode`, and returns each result. */
 async function waitForMode(id, expectedMode) {

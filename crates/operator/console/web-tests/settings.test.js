@@ -7,6 +7,7 @@ import {
   clickButton,
   clickLink,
   cluster,
+  openRoute,
   page,
   saveScreenshot,
   waitForStatistic,
@@ -29,7 +30,7 @@ test("the site page counts the time of a revoked robot, and leads to the policy"
   while (!cluster.runProgram("site", "limited-time", "north", "--output", "json").includes("no_grant"))
     await page.waitForTimeout(200);
   await page.goto(cluster.url);
-  await page.goto(`${cluster.origin}/#/fleet/north`);
+  await openRoute("fleet/north");
   await page.getByRole("cell", { name: "no grant" }).waitFor();
   await saveScreenshot("limited-time");
   await clickLink("Policy…");

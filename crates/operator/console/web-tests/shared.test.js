@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, get } from "node:http";
-import { join } from "node:path";
 import { after, test } from "node:test";
 import { json } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
@@ -15,6 +14,7 @@ import {
   clickButton,
   clickLink,
   cluster,
+  getPath,
   page,
   pageErrors,
   saveScreenshot,
@@ -54,7 +54,7 @@ test(
   "a shared console starts only with a key that cannot add trust",
   { timeout: TIMEOUT_MS },
   async ({ signal }) => {
-    [publicUrl, tokenFile] = [`https://${await findFreeAddress()}`, join(cluster.directory, "proxy.token")];
+    [publicUrl, tokenFile] = [`https://${await findFreeAddress()}`, getPath("proxy.token")];
     const options = ["--public-url", publicUrl, "--token-file", tokenFile];
     assert.throws(() => cluster.runProgram("console", "--port", "0", ...options), /this key can add trust/);
     configFile = cluster.addOperator("floor-console", "responder", "north");
