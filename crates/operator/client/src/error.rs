@@ -9,7 +9,7 @@ use qlease_core::{ReplicaId, RobotId};
 use qlease_net::NetError;
 use qlease_registry::{DecisionDigest, LabelError, Rejection, RulesVersion, ValidationError};
 
-use crate::{AmbiguousList, CellFailure, RevocationSummary};
+use crate::{AmbiguousList, RevocationSummary};
 
 /// Why a client operation did not succeed.
 #[derive(Debug, thiserror::Error)]
@@ -84,6 +84,15 @@ pub enum ClientError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Net(#[from] NetError),
+}
+
+/// Why one cell gave no result.
+#[derive(Debug)]
+pub struct CellFailure {
+    /// The cell.
+    pub cell: Option<CellName>,
+    /// The cause.
+    pub error: ClientError,
 }
 
 impl ClientError {

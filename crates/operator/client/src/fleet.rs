@@ -4,6 +4,7 @@
 //! either covers every selected cell, or names each one that it does not cover.
 
 mod change;
+mod deferral;
 mod deferred_removal;
 mod duplicates;
 mod import;
@@ -32,11 +33,12 @@ use serde::Serialize;
 use tokio::time::{Instant, timeout_at};
 
 pub use self::change::FleetChange;
-pub use self::deferred_removal::{DeferralError, DeferredRemoval};
+pub use self::deferral::DeferralError;
+pub use self::deferred_removal::DeferredRemoval;
 pub use self::duplicates::Duplicate;
 pub use self::import::FleetImport;
 pub use self::operator_removal::{OperatorRemoval, RemovalError};
-pub use self::plan::{FleetPlan, MissingCell};
+pub use self::plan::FleetPlan;
 pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
@@ -45,7 +47,9 @@ pub use self::reconciliation::LostMove;
 pub use self::registration::Registration;
 pub use self::site_move::{SiteMove, SitePreparation};
 pub use self::transfer::MoveScope;
-use crate::{Client, ClientError, ClientOptions, InputError, TimeoutDetails};
+use crate::{
+    CellFailure, Client, ClientError, ClientOptions, InputError, MissingCell, TimeoutDetails,
+};
 
 /// How long the other cells have to answer, once one has answered the question. With it, a cut WAN
 /// leaves a local revocation within 1.5 s.
@@ -71,15 +75,6 @@ pub struct CellResults<T> {
     pub values: Vec<(Client, T)>,
     /// The others.
     pub failures: Vec<CellFailure>,
-}
-
-/// Why one cell gave no result.
-#[derive(Debug)]
-pub struct CellFailure {
-    /// The cell.
-    pub cell: Option<CellName>,
-    /// The cause.
-    pub error: ClientError,
 }
 
 /// A value that serializes with the name of its cell, if that has one.

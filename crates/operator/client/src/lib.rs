@@ -54,6 +54,7 @@ mod site_status;
 mod submission;
 mod submit;
 mod summary;
+mod time_format;
 mod transport;
 mod untrusted_robots;
 pub mod zone_set;
@@ -68,14 +69,14 @@ pub use client::Client;
 pub use directory::{RetiredZones, RobotView, SiteDirectory, TermsView};
 pub use disk_forecast::DiskForecast;
 pub use end_time::EndTime;
-pub use error::{ClientError, InputError, TimeoutDetails};
+pub use error::{CellFailure, ClientError, InputError, TimeoutDetails};
 pub use explain::{Explanation, Finding, HistoryEvent};
 pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use fleet::{
-    CellFailure, CellResults, DeferralError, DeferredRemoval, Duplicate, Fleet, FleetChange,
-    FleetImport, FleetPlan, InCell, LostMove, MissingCell, MoveScope, OperatorRemoval, Proposal,
-    Registration, RemovalError, RobotLocation, SiteMove, SitePreparation, add_cell_prefix,
+    CellResults, DeferralError, DeferredRemoval, Duplicate, Fleet, FleetChange, FleetImport,
+    FleetPlan, InCell, LostMove, MoveScope, OperatorRemoval, Proposal, Registration, RemovalError,
+    RobotLocation, SiteMove, SitePreparation, add_cell_prefix,
 };
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};
@@ -90,9 +91,12 @@ pub use plan_notes::{
 };
 pub use positions::SitePositions;
 pub use qlease_core::status::ReportedMode;
-pub use report::{ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult};
+pub use report::{
+    ChangeReport, ChangeState, DecisionReport, EntryReport, EntryResult, MissingCell,
+};
 pub use selection::{RobotOperation, RobotViewPage, Selection, Selector};
 pub use site_status::{GatewayStatus, ModeCounts, SiteStatus};
 pub use submission::{Progress, Submission, SubmissionEvent, SubmissionResult};
-pub use summary::{DecisionResult, DecisionSummary, EntrySummary, format_time};
+pub use summary::{DecisionResult, DecisionSummary, EntrySummary};
+pub use time_format::format_time;
 pub use untrusted_robots::{ActiveRobot, UntrustedRobot, UntrustedRobots};

@@ -8,7 +8,7 @@ use qlease_core::RobotId;
 use qlease_registry::{DecisionDigest, Outcome, RobotAction, RobotChange};
 use serde::Serialize;
 
-use crate::{CorrectedId, MissingCell, StillRevokedRobot, UnappliedId};
+use crate::{CorrectedId, StillRevokedRobot, UnappliedId};
 
 /// The result of a bulk change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -173,6 +173,19 @@ impl fmt::Display for EntryResult {
             Self::NotSent => formatter.write_str("not sent"),
         }
     }
+}
+
+/// A selected cell that has not acknowledged a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct MissingCell {
+    /// The cell.
+    pub cell: CellName,
+    /// The cause.
+    pub error: String,
+    /// Whether the change is saved for the cell. Otherwise it must be made again.
+    pub is_saved: bool,
+    /// Whether the cell answered, and refused the key.
+    pub is_refused: bool,
 }
 
 impl ChangeReport {

@@ -1,13 +1,13 @@
 //! Describes decisions in words: who decided what, when and why.
 
-use qlease_core::{Epoch, Height, SiteId, WallTime};
+use qlease_core::{Epoch, Height, SiteId};
 use qlease_registry::{
     Command, ConfigurationChange, DecisionDigest, GatewayKeyChange, LimitScope, LogEntry, Operator,
     OperatorLimits, RobotAction, Role, SiteSettingsChange, split_reason,
 };
 use serde::Serialize;
 
-use crate::{EntryResult, SiteDirectory};
+use crate::{EntryResult, SiteDirectory, format_time};
 
 /// One entry of the audit log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -69,14 +69,6 @@ pub struct EntrySummary {
     /// The outcome.
     #[serde(flatten)]
     pub result: EntryResult,
-}
-
-/// Formats `time` in RFC 3339 form with milliseconds. A time past the year 9999 is clamped.
-pub fn format_time(time: WallTime) -> String {
-    let timestamp = i64::try_from(time.as_micros())
-        .ok()
-        .and_then(|micros| jiff::Timestamp::from_microsecond(micros).ok());
-    format!("{:.3}", timestamp.unwrap_or(jiff::Timestamp::MAX))
 }
 
 impl SiteDirectory {

@@ -9,13 +9,11 @@ use std::future::pending;
 use std::mem;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use qlease_config::CellName;
 use qlease_core::{ClusterId, RobotId};
 use qlease_registry::{RobotAction, RobotChange};
-use serde::Serialize;
 
 use super::reader::{FleetReader, Urgency};
-use super::{CellFailure, DeferredRemoval, Fleet, add_cell_prefix};
+use super::{CellFailure, DeferredRemoval, Fleet, MissingCell, add_cell_prefix};
 use crate::options::REVOCATION_READ_TIMEOUT;
 use crate::plan::CellPlans;
 use crate::{
@@ -36,19 +34,6 @@ pub struct FleetPlan {
     pub(super) parts: Vec<(Client, ChangePlan)>,
     /// What to save for each missing cell that alone can resolve the selector.
     pub(super) deferred_removals: Vec<(Client, DeferredRemoval)>,
-}
-
-/// A selected cell that has not acknowledged a change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct MissingCell {
-    /// The cell.
-    pub cell: CellName,
-    /// The cause.
-    pub error: String,
-    /// Whether the change is saved for the cell. Otherwise it must be made again.
-    pub is_saved: bool,
-    /// Whether the cell answered, and refused the key.
-    pub is_refused: bool,
 }
 
 impl FleetPlan {

@@ -6,6 +6,7 @@ mod documents;
 mod epochs;
 mod offer;
 mod site;
+mod table;
 mod tree;
 
 use std::collections::VecDeque;

@@ -5,32 +5,28 @@
 //! recipient's sync then stores them while its mailbox is in the cache (`journal/gateway-throughput.md`).
 //!
 //! A gateway that is only the robot's backup rarely needs its mailbox. There, new proofs overwrite those
-//! of the previous period, and a [`SendLog`] defers the records of the robot's own proofs.
+//! of the previous period, and a [`SendLog`](super::send_log::SendLog) defers the records of the robot's own proofs.
 //!
 //! Both logs must be applied before the mailbox's links are read. An [`ArrivalLog`] must be reopened after
 //! any change that makes a proof urgent. Its lock comes after that of the session.
 
-use std::collections::VecDeque;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use qlease_core::session::{KeyProof, PeerName, ProofItem, ProofKind, ProofSet, ProofStamp};
+use qlease_core::session::{KeyProof, ProofKind, ProofSet, ProofStamp};
 use qlease_core::{GrantIndex, MonotonicTime};
 
-use super::links::{KEY_PROOF_LIFETIME, StoredProof};
+use super::links::StoredProof;
 use super::mailbox::{Mailbox, Origin};
 use super::session::Session;
-use crate::catalog::Site;
 
 /// The proofs of one period from 32 peers. The next one makes its sender apply the log.
 const ARRIVAL_COUNT_MAX: usize = 32;
 /// By this age, a peer has sent a newer proof unless its contact has ended.
 const SUPERSEDED_AGE: Duration = Duration::from_millis(1100);
-/// The proofs for 32 peers within their lifetime, and one more set.
-const SEND_COUNT_MAX: usize = 4 * ARRIVAL_COUNT_MAX;
 
 /// The kinds that can wait, indexed by the lowest bits of [`Arrival::flags`].
 const KINDS: [ProofKind; 3] = [ProofKind::Request, ProofKind::Answer, ProofKind::Refresh];
@@ -278,36 +274,4 @@ impl ArrivalLog {
 
 fn get_peer_bit(peer: GrantIndex) -> u64 {
     1 << (peer.0 % u64::BITS)
-}
-
-/// The time, and the recipient's grant index and slot, of each forwarded proof of one robot. Oldest first.
-#[derive(Debug, Default)]
-pub(super) struct SendLog(VecDeque<(MonotonicTime, GrantIndex, u32)>);
-
-impl SendLog {
-    /// Returns whether the log has replaced the call of [`Mailbox::record_sent_proof`] for `item`.
-    pub(super) fn try_append(&mut self, now: MonotonicTime, item: &ProofItem, slot: u32) -> bool {
-        let (PeerName::Index(peer), false) = (&item.peer, item.needs_grant) else {
-            return false;
-        };
-        self.0
-            .pop_front_if(|(time, ..)| *time + KEY_PROOF_LIFETIME <= now);
-        let has_space = self.0.len() < SEND_COUNT_MAX;
-        if has_space {
-            self.0.push_back((now, *peer, slot));
-        }
-        has_space
-    }
-
-    pub(super) fn apply_sends(&mut self, site: &Site, mailbox: &mut Mailbox) {
-        for (time, peer, slot) in std::mem::take(&mut self.0) {
-            if mailbox
-                .links
-                .find_link(peer)
-                .is_none_or(|link| link.proof_sent_at <= time)
-            {
-                mailbox.record_recipient((time, site), (peer, Some(slot)), false);
-            }
-        }
-    }
 }

@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use qlease_core::MonotonicTime;
 
-use super::session::Session;
+use super::session::{COPY_REQUEST_INTERVAL, Session};
 
-/// A robot sends copies for 10 s after a request, which outlasts two lost ones.
-pub(super) const COPY_REQUEST_INTERVAL: Duration = Duration::from_secs(3);
 /// How long a pose shows that the site uses detections.
 const POSE_LIFETIME: Duration = Duration::from_secs(10);
 

@@ -9,8 +9,9 @@ use qlease_core::session::{PeerName, ProofItem, ProofSet, SessionId};
 use qlease_core::{GrantIndex, RobotId, SiteVersion};
 use slab::Slab;
 
+use super::Sender;
 use super::arrivals::{Arrival, ArrivalLog};
-use super::session::{Sender, Session};
+use super::session::Session;
 use crate::catalog::Site;
 use crate::prefetch::prefetch_value;
 

@@ -1,34 +1,34 @@
 //! The state of one robot, and the authentication of its datagrams.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
 use std::net::IpAddr;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::{
-    EncodedItems, RadioAdvice, RelayTimestamp, SessionHeader, SessionKey, Sync,
-};
+use qlease_core::session::{RadioAdvice, SessionHeader, SessionKey};
 use qlease_core::status::Report;
 use qlease_core::{Digest, Grant, GrantIndex, MonotonicTime, RobotId, SiteVersion};
 
 use super::admission::RobotAdmission;
 use super::alignment::SendTimeFilter;
-use super::arrivals::SendLog;
 use super::clones::CloneDetector;
-use super::copies::COPY_REQUEST_INTERVAL;
+use super::context::{DeliveryContext, DeliveryQueue, Sender};
 use super::introductions::Path;
 use super::mailbox::{Mailbox, PendingReply};
-use super::positions::UnmatchedDetections;
 use super::replay::{ForwardedSetFilter, ReplayFilter};
 use super::routes::{ADDRESS_LIFETIME, ROUTE_COUNT_MAX, RouteShare, RouteTable};
-use crate::catalog::{Catalog, Site};
-use crate::{AddressPair, Outbox};
+use super::send_log::SendLog;
+use super::unmatched::UnmatchedDetections;
+use crate::AddressPair;
+use crate::catalog::Site;
 
 /// The bursts that each rate limit for proofs allows.
 const BURST_CAPACITY: Duration = Duration::from_secs(2);
 /// What a new process of the robot costs of that limit, because it is sent its peers' grants again.
 const INSTANCE_COST: Duration = Duration::from_millis(200);
+
+/// A robot sends copies for 10 s after a request, which outlasts two lost ones.
+pub(super) const COPY_REQUEST_INTERVAL: Duration = Duration::from_secs(3);
 
 /// From this version on, a grant can have the version byte of an earlier one, so that a robot which
 /// holds the earlier one does not ask for it.
@@ -42,47 +42,6 @@ pub(crate) enum AuthenticationError {
     Replay,
     /// The robot sent the datagram to another gateway, which passed it on as its own.
     Redirected,
-}
-
-/// The robot that sent an authentic session datagram.
-#[derive(Clone, Debug)]
-pub(crate) struct Sender {
-    pub(crate) robot: RobotId,
-    pub(super) slot: u32,
-    pub(super) header: SessionHeader,
-    /// A version in which the robot has no grant. It keeps its session, to learn and report that.
-    pub(crate) removal_version: Option<SiteVersion>,
-    pub(super) address: AddressPair,
-    pub(crate) route: RouteShare,
-    deferral_limit: Option<RelayTimestamp>,
-    /// What the robot is to omit because this gateway lacks CPU time.
-    pub(crate) overload_advice: RadioAdvice,
-}
-
-impl Sender {
-    /// Returns whether the robot's channel has no room for a certificate in the reply to `sync`.
-    pub(crate) fn is_deferred(&self, sync: &Sync) -> bool {
-        self.deferral_limit
-            .is_some_and(|limit| sync.timestamp.compute_age_at(limit).is_some())
-    }
-}
-
-/// The part of the sessions' state that belongs to one thread.
-#[derive(Debug, Default)]
-pub(crate) struct DeliveryQueue {
-    /// The deadlines that this thread has set, each with its session's slot. Some may be outdated.
-    pub(super) deadlines: BinaryHeap<Reverse<(MonotonicTime, u32)>>,
-    /// The slots of the robots that have got a single notice, oldest first, with the time of its review.
-    pub(super) notice_reviews: VecDeque<(MonotonicTime, u32, Vec<u32>)>,
-    buffer: EncodedItems,
-}
-
-/// What a thread passes to each call that can cause a delivery.
-pub(crate) struct DeliveryContext<'a> {
-    pub(crate) now: MonotonicTime,
-    pub(crate) catalog: &'a Catalog,
-    pub(crate) queue: &'a mut DeliveryQueue,
-    pub(crate) outbox: &'a mut Outbox,
 }
 
 #[derive(Debug)]

@@ -15,12 +15,11 @@ use qlease_core::exposure::Completeness;
 use super::boot::Boot;
 use super::log::{LogReader, Record};
 use super::sealer::{Records, Sealer};
-use super::segment::Segment;
+use super::segment::{SEGMENT_EXTENSION, Segment};
 use crate::contact_history::{RETENTION_DURATION, ReportInterval};
 use crate::contact_query::ContactQuery;
 
 pub(super) const LOG_EXTENSION: &str = ".contacts";
-pub(super) const SEGMENT_EXTENSION: &str = ".contact-segment";
 /// No size removes a segment that is newer, so a flood of reports cannot evict it.
 const RETENTION_DURATION_MIN: Duration = Duration::from_mins(75);
 /// Exceeds the difference between the errors of two processes' estimates of their boot times.

@@ -5,9 +5,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use super::boot::Boot;
-use super::directory::SEGMENT_EXTENSION;
 use super::log::Record;
-use super::segment::{ReportsByRobot, write_segment};
+use super::segment::{ReportsByRobot, SEGMENT_EXTENSION, write_segment};
 use crate::contact_history::StoredReport;
 
 pub(super) type Records = Box<dyn Iterator<Item = io::Result<Record>> + Send>;

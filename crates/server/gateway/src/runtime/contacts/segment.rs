@@ -19,6 +19,8 @@ use super::log::{Record, create_private_file};
 use crate::contact_history::{ReportInterval, StoredReport};
 use crate::contact_query::ContactQuery;
 
+pub(super) const SEGMENT_EXTENSION: &str = ".contact-segment";
+
 const CHECKSUM_DOMAIN: &str = "qlease/contact-segment/1";
 /// About 50 kB.
 const BUCKET_CONTACT_COUNT: usize = 4096;

@@ -6,7 +6,7 @@ use qlease_core::{Digest, RobotId, WallTime};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::super::directory::SEGMENT_EXTENSION;
+use super::super::segment::SEGMENT_EXTENSION;
 use super::*;
 use crate::contact_query::ContactQuery;
 
