@@ -136,6 +136,18 @@ impl TrustBundle {
             .ok_or(VerifyError::UnknownReplica(replica))
     }
 
+    /// Verifies that `replica` signed `statement` with its identity key.
+    pub fn verify_identity_signature(
+        &self,
+        replica: ReplicaId,
+        statement: &impl Statement,
+        signature: &Signature,
+    ) -> Result<(), VerifyError> {
+        let key = &self.get_replica_keys(replica)?.identity_key;
+        key.verify(statement, signature)
+            .map_err(|_| VerifyError::InvalidSignature(replica))
+    }
+
     /// Finds the replica whose identity key is `identity_key`.
     pub fn find_replica(&self, identity_key: &PublicKey) -> Option<ReplicaId> {
         let mut replicas = self.iter_replica_ids().zip(&self.replicas);

@@ -62,9 +62,7 @@ impl DirectoryStatement {
         replica: ReplicaId,
         signature: &Signature,
     ) -> Result<(), VerifyError> {
-        let key = &bundle.get_replica_keys(replica)?.identity_key;
-        key.verify(self, signature)
-            .map_err(|_| VerifyError::InvalidSignature(replica))
+        bundle.verify_identity_signature(replica, self, signature)
     }
 }
 

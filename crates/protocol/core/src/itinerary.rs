@@ -109,8 +109,9 @@ impl DepartureStatement {
         replica: ReplicaId,
         signature: &Signature,
     ) -> bool {
-        let keys = bundle.get_replica_keys(replica);
-        keys.is_ok_and(|keys| keys.identity_key.verify(self, signature).is_ok())
+        bundle
+            .verify_identity_signature(replica, self, signature)
+            .is_ok()
     }
 }
 

@@ -39,17 +39,6 @@ impl<'a> ZoneStatement<'a> {
             name_hashes,
         }
     }
-
-    fn verify_signature(
-        &self,
-        bundle: &TrustBundle,
-        replica: ReplicaId,
-        signature: &Signature,
-    ) -> Result<(), VerifyError> {
-        let key = &bundle.get_replica_keys(replica)?.identity_key;
-        key.verify(self, signature)
-            .map_err(|_| VerifyError::InvalidSignature(replica))
-    }
 }
 
 impl Statement for ZoneStatement<'_> {
@@ -89,7 +78,7 @@ impl ZoneTable {
             if previous_signer.replace(replica) >= Some(replica) {
                 return Err(VerifyError::DuplicateSigner(*replica));
             }
-            statement.verify_signature(bundle, *replica, signature)?;
+            bundle.verify_identity_signature(*replica, &statement, signature)?;
         }
         Ok(())
     }
@@ -98,8 +87,8 @@ impl ZoneTable {
     pub fn remove_invalid_signatures(&mut self, bundle: &TrustBundle, site: SiteId) {
         let statement = ZoneStatement::new(bundle, site, &self.name_hashes);
         self.signatures.retain(|(replica, signature)| {
-            statement
-                .verify_signature(bundle, *replica, signature)
+            bundle
+                .verify_identity_signature(*replica, &statement, signature)
                 .is_ok()
         });
     }

@@ -74,9 +74,7 @@ impl StateCertificate {
         self.signatures
             .iter()
             .try_for_each(|(replica_id, signature)| {
-                let key = &bundle.get_replica_keys(*replica_id)?.identity_key;
-                (key.verify(&statement, signature))
-                    .map_err(|_| VerifyError::InvalidSignature(*replica_id))
+                bundle.verify_identity_signature(*replica_id, &statement, signature)
             })
     }
 }

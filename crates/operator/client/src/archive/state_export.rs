@@ -73,8 +73,9 @@ impl Client {
             let (bundle, start) = (call.get_trust_bundle(), start.add_page(&page));
             let statement = StateStatement(bundle.cluster, start);
             let is_valid = signature.as_ref().is_none_or(|signature| {
-                let keys = bundle.get_replica_keys(reply.replica_id);
-                keys.is_ok_and(|keys| keys.identity_key.verify(&statement, signature).is_ok())
+                bundle
+                    .verify_identity_signature(reply.replica_id, &statement, signature)
+                    .is_ok()
             });
             if !is_valid {
                 continue;
