@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qlease_core::{MonotonicTime, ReplicaId};
+use qlease_core::{Backoff, MonotonicTime, ReplicaId};
 use qlease_registry::Response;
 
 /// Interval at which a request without a final response is repeated.
@@ -25,7 +25,7 @@ pub(crate) struct RetrySchedule(BTreeMap<ReplicaId, RetryState>);
 struct RetryState {
     next_send_time: Option<MonotonicTime>,
     last_send_time: MonotonicTime,
-    retry_delay: Duration,
+    backoff: Backoff,
     is_sending: bool,
 }
 
@@ -38,7 +38,7 @@ impl RetrySchedule {
         let state = RetryState {
             next_send_time: Some(now),
             last_send_time: now,
-            retry_delay: RETRY_DELAY_MIN,
+            backoff: Backoff::new(RETRY_DELAY_MIN, RETRY_DELAY_MAX),
             is_sending: false,
         };
         Self(replica_ids.into_iter().map(|id| (id, state)).collect())
@@ -98,8 +98,7 @@ impl RetrySchedule {
                 Response::Committed(_) | Response::Receipt(_) | Response::Status(_)
             )
         {
-            state.next_send_time = Some(now + state.retry_delay);
-            state.retry_delay = (state.retry_delay * 2).min(RETRY_DELAY_MAX);
+            state.next_send_time = Some(now + state.backoff.record_failure());
         }
     }
 

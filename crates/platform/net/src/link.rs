@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use qlease_core::PublicKey;
+use qlease_core::{Backoff, PublicKey};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -117,7 +117,7 @@ struct LinkTask<T> {
 
 impl<T: Clone> LinkTask<T> {
     async fn run(self) {
-        let mut delay = RECONNECT_DELAY_MIN;
+        let mut backoff = Backoff::new(RECONNECT_DELAY_MIN, RECONNECT_DELAY_MAX);
         let mut reported_failure = None;
         while !self.events.is_closed() {
             let attempt_start = Instant::now();
@@ -134,10 +134,9 @@ impl<T: Clone> LinkTask<T> {
                 self.emit_event(LinkEvent::Disconnected(error)).await;
             }
             if attempt_start.elapsed() > RECONNECT_DELAY_MAX {
-                delay = RECONNECT_DELAY_MIN;
+                backoff.reset();
             }
-            tokio::time::sleep(delay).await;
-            delay = (delay * 2).min(RECONNECT_DELAY_MAX);
+            tokio::time::sleep(backoff.record_failure()).await;
         }
     }
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use qlease_core::MonotonicTime;
+use qlease_core::{Backoff, MonotonicTime};
 
 use crate::Step;
 
-/// How often the interval between repetitions doubles: to 2 s with the default timeouts.
-const DOUBLING_COUNT_MAX: u32 = 3;
+/// The interval between repetitions doubles up to this multiple of the first: 2 s with the default timeouts.
+const REBROADCAST_FACTOR_MAX: u32 = 8;
 
 /// The rounds in which step timeouts grow geometrically, to 17 times their base value. Later growth
 /// is linear, or after a long stall one silent proposer would cost as long as the stall itself.
@@ -43,7 +43,8 @@ impl Default for Timeouts {
 impl Timeouts {
     /// Returns the interval that follows a message's first `repetition_count` repetitions.
     pub fn compute_rebroadcast_interval(&self, repetition_count: u32) -> Duration {
-        self.rebroadcast * (1 << repetition_count.min(DOUBLING_COUNT_MAX))
+        Backoff::new(self.rebroadcast, self.rebroadcast * REBROADCAST_FACTOR_MAX)
+            .compute_delay(repetition_count)
     }
 }
 

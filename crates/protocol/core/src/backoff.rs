@@ -2,6 +2,8 @@
 
 use core::time::Duration;
 
+use crate::MonotonicTime;
+
 /// A delay that doubles with each failure, up to a maximum. The caller adds any jitter.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backoff {
@@ -50,6 +52,27 @@ impl Backoff {
     }
 }
 
+/// Permits attempts at the delays of a [`Backoff`], whose bounds may differ for each attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AttemptTimer {
+    /// The earliest time of the next attempt.
+    pub due_time: MonotonicTime,
+    /// The delay after the last attempt. Zero restores the initial delay.
+    pub delay: Duration,
+}
+
+impl AttemptTimer {
+    /// Returns whether an attempt is due at `now`, and if so schedules the next.
+    pub fn try_start_attempt(&mut self, now: MonotonicTime, backoff: Backoff) -> bool {
+        let is_due = now >= self.due_time;
+        if is_due {
+            self.delay = (2 * self.delay).clamp(backoff.initial, backoff.maximum);
+            self.due_time = now + self.delay;
+        }
+        is_due
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -62,5 +85,16 @@ mod tests {
         assert_eq!(backoff.compute_delay(u32::MAX).as_millis(), 50);
         backoff.reset();
         assert_eq!(backoff.get_delay().as_millis(), 10);
+    }
+
+    #[test]
+    fn attempts_continue_from_the_last_delay_when_the_maximum_rises() {
+        let mut timer = AttemptTimer::default();
+        let attempt_times_ms = (0..150).filter(|&time_ms| {
+            let maximum = Duration::from_millis(if time_ms < 60 { 20 } else { 1000 });
+            let backoff = Backoff::new(Duration::from_millis(10), maximum);
+            timer.try_start_attempt(MonotonicTime(time_ms * 1000), backoff)
+        });
+        assert!(attempt_times_ms.eq([0, 10, 30, 50, 70, 110]));
     }
 }

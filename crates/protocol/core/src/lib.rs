@@ -60,7 +60,7 @@ pub mod timing;
 pub mod zone_names;
 
 pub use attestation::{Attestation, AttestationStatement, VerifiedAttestation};
-pub use backoff::Backoff;
+pub use backoff::{AttemptTimer, Backoff};
 pub use bundle::{ReplicaKeys, TrustBundle};
 pub use certificate::{Certificate, CertificateEntry, VerifiedCertificate};
 pub use chain::{ChainCommitment, ChainExtension, ChainId, HashChain};

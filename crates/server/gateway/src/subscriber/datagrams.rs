@@ -6,7 +6,7 @@ use qlease_core::feed::datagram::{
     ChainTag, DatagramBody, FeedDatagram, FeedToken, FrameAssembler, PROBE_PADDING_SIZE,
 };
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{ChainExtension, MonotonicTime};
+use qlease_core::{AttemptTimer, Backoff, ChainExtension, MonotonicTime};
 
 /// The time between probes doubles from this value.
 const PROBE_INTERVAL_MIN: Duration = Duration::from_millis(500);
@@ -37,32 +37,14 @@ pub(super) struct DatagramPath {
     pub(super) unknown_value: Option<(ChainTag, ChainExtension)>,
     /// Whether a fragment has arrived since the last repair started.
     has_fragment: bool,
-    probes: Backoff,
+    probes: AttemptTimer,
     early_probes: TokenBucket,
     probe_number: u8,
     /// When the probe with `probe_number` was sent, unless it is answered.
     open_probe_time: Option<MonotonicTime>,
     last_sequence: u16,
-    repairs: Backoff,
-    fragment_retries: Backoff,
-}
-
-/// Permits an action at intervals that double.
-#[derive(Debug, Default)]
-struct Backoff {
-    next_time: MonotonicTime,
-    interval: Duration,
-}
-
-impl Backoff {
-    fn try_start_interval(&mut self, now: MonotonicTime, min: Duration, max: Duration) -> bool {
-        let is_due = now >= self.next_time;
-        if is_due {
-            self.interval = (2 * self.interval).clamp(min, max);
-            self.next_time = now + self.interval;
-        }
-        is_due
-    }
+    repairs: AttemptTimer,
+    fragment_retries: AttemptTimer,
 }
 
 impl DatagramPath {
@@ -77,7 +59,7 @@ impl DatagramPath {
         let interval_max = PROBE_INTERVAL_MAX + PROBE_JITTER_STEP * self.token[0].into();
         if !self
             .probes
-            .try_start_interval(now, PROBE_INTERVAL_MIN, interval_max)
+            .try_start_attempt(now, Backoff::new(PROBE_INTERVAL_MIN, interval_max))
         {
             return None;
         }
@@ -92,7 +74,7 @@ impl DatagramPath {
     /// If the replica has only stalled, its first message on TCP then causes the probe that restores the route.
     pub(super) fn schedule_early_probe(&mut self, now: MonotonicTime) {
         if (self.early_probes).try_charge_cost(now, PROBE_INTERVAL_MAX, PROBE_INTERVAL_MAX) {
-            self.probes.next_time = now;
+            self.probes.due_time = now;
         }
     }
 
@@ -115,11 +97,11 @@ impl DatagramPath {
 
     pub(super) fn record_fragment(&mut self) {
         self.has_fragment = true;
-        self.fragment_retries.interval = Duration::ZERO;
+        self.fragment_retries.delay = Duration::ZERO;
     }
 
     pub(super) fn drops_fragments(&self, now: MonotonicTime) -> bool {
-        now < self.fragment_retries.next_time
+        now < self.fragment_retries.due_time
     }
 
     /// Returns whether the last repair has timed out, so that another may start.
@@ -137,27 +119,24 @@ impl DatagramPath {
         };
         let is_due = self
             .repairs
-            .try_start_interval(now, timeout_min, REPAIR_TIMEOUT_MAX);
+            .try_start_attempt(now, Backoff::new(timeout_min, REPAIR_TIMEOUT_MAX));
         if is_due {
-            self.repairs.next_time = self
+            self.repairs.due_time = self
                 .repairs
-                .next_time
+                .due_time
                 .max(now + queue_delay.min(REPAIR_TIMEOUT_MAX));
         }
-        if is_due
-            && !std::mem::take(&mut self.has_fragment)
-            && self.repairs.interval > 2 * timeout_min
+        if is_due && !std::mem::take(&mut self.has_fragment) && self.repairs.delay > 2 * timeout_min
         {
-            self.fragment_retries.try_start_interval(
+            self.fragment_retries.try_start_attempt(
                 now,
-                FRAGMENT_RETRY_DELAY_MIN,
-                FRAGMENT_RETRY_DELAY_MAX,
+                Backoff::new(FRAGMENT_RETRY_DELAY_MIN, FRAGMENT_RETRY_DELAY_MAX),
             );
         }
         is_due
     }
 
     pub(super) fn finish_repair(&mut self) {
-        self.repairs.interval = Duration::ZERO;
+        self.repairs.delay = Duration::ZERO;
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::feed::FEED_MESSAGE_SIZE_MAX;
 use qlease_core::feed::delta::{DELTA_TARGET_SIZE_MAX, DeltaRequest, KnownVersions};
-use qlease_core::{MonotonicTime, ReplicaId, SiteVersion};
+use qlease_core::{Backoff, MonotonicTime, ReplicaId, SiteVersion};
 
 use super::select_largest;
 
@@ -109,11 +109,11 @@ impl Download {
             round_trip,
         } = self.choose_source(candidates, fault_count)?;
         // One of f + 1 silent sources is correct, so the uplink is slower than it seemed.
-        let factor = 1 << self.timeout_count.saturating_sub(fault_count as u32).min(5);
+        let late_count = self.timeout_count.saturating_sub(fault_count as u32);
         let expected_duration =
             (self.expected_duration).max(round_trip.unwrap_or(TIMEOUT_MARGIN) + queue_delay);
-        self.next_request_time =
-            now + ((expected_duration + TIMEOUT_MARGIN) * factor).min(TIMEOUT_MAX);
+        let backoff = Backoff::new(expected_duration + TIMEOUT_MARGIN, TIMEOUT_MAX);
+        self.next_request_time = now + backoff.compute_delay(late_count);
         (self.awaited_source, self.request_count) = (Some(replica), self.request_count + 1);
         let required_sizes = self.sources.map(|source| source.required_size);
         let required_size = select_largest(required_sizes, fault_count + 1);

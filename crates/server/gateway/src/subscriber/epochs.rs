@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use qlease_core::feed::{FeedMessage, FeedRequest};
-use qlease_core::{Epoch, EpochChange, MonotonicTime, ReplicaId, codec};
+use qlease_core::{Backoff, Epoch, EpochChange, MonotonicTime, ReplicaId, codec};
 
 use super::next_bundle::{KEY_CREDIT_BYTES, NextBundle};
 use super::{AttestationLog, FeedError, Subscriber, is_certified, select_largest};
@@ -17,7 +17,7 @@ use crate::catalog::Publication;
 const CLOSING_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The time for a whole change. It doubles twice from the request to source f + 1 on, which is correct.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(1);
+const CHANGE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(4));
 
 /// How long the closed epoch's last certificate stays on offer while the new epoch has none. A robot
 /// that is refused instead has only 750 ms of its lease left.
@@ -142,12 +142,8 @@ impl Subscriber {
         }
         let catch_up = &mut self.catch_up;
         catch_up.timeout_count += usize::from(std::mem::replace(&mut catch_up.is_waiting, true));
-        let factor = 1
-            << catch_up
-                .timeout_count
-                .saturating_sub(fault_count - 1)
-                .min(2);
-        catch_up.next_request_time = Some(now + CHANGE_TIMEOUT * factor);
+        let late_count = catch_up.timeout_count.saturating_sub(fault_count - 1);
+        catch_up.next_request_time = Some(now + CHANGE_BACKOFF.compute_delay(late_count as u32));
         let sources = (0..).map(ReplicaId).zip(&mut self.feeds);
         let source = sources
             .filter(|(_, feed)| feed.connection.epoch.announced > Some(epoch))

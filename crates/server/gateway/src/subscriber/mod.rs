@@ -44,7 +44,7 @@ use self::settings::StandbyMonitor;
 use self::site_sync::SiteSync;
 use self::state::FeedEvent;
 pub(crate) use self::state::FeedState;
-use self::suspension::SuspensionBackoff;
+use self::suspension::SuspensionHistory;
 use self::time_batcher::TimeBatcher;
 use self::uplink::UplinkEstimator;
 use self::violation::ExpectedMessages;
@@ -115,7 +115,7 @@ struct Feed {
     lagged_at: Option<MonotonicTime>,
     /// The last time at which the feed was on standby.
     standby_time: Option<MonotonicTime>,
-    suspensions: SuspensionBackoff,
+    suspensions: SuspensionHistory,
     budget: Budget,
     /// Until then the feed stays on TCP, and its datagrams are ignored.
     datagram_resume_time: MonotonicTime,

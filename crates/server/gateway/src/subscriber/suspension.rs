@@ -31,7 +31,7 @@ const UNPROVEN_QUORUM_TIMEOUT: Duration = Duration::from_millis(400);
 const FRESH_LAG_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Debug, Default)]
-pub(super) struct SuspensionBackoff {
+pub(super) struct SuspensionHistory {
     duration: Duration,
     reset_time: MonotonicTime,
     /// One of the suspensions since the last reset was for a proven fault.
@@ -70,23 +70,23 @@ impl Subscriber {
             return Ok(());
         }
         let quorum_time = self.find_quorum_time_without(replica);
-        let backoff = &mut self.feeds[usize::from(replica.0)].suspensions;
-        if now >= std::mem::replace(&mut backoff.reset_time, now + SUSPENSION_RESET_DELAY) {
-            (backoff.duration, backoff.is_proven) = (Duration::ZERO, false);
+        let history = &mut self.feeds[usize::from(replica.0)].suspensions;
+        if now >= std::mem::replace(&mut history.reset_time, now + SUSPENSION_RESET_DELAY) {
+            (history.duration, history.is_proven) = (Duration::ZERO, false);
         }
-        let is_proven = backoff.is_proven || violation != Violation::ExcessVolume;
+        let is_proven = history.is_proven || violation != Violation::ExcessVolume;
         let duration_min = if is_proven {
             SUSPENSION_MIN
         } else {
             VOLUME_SUSPENSION_MIN
         };
-        let duration = (SUSPENSION_FACTOR * backoff.duration).clamp(duration_min, SUSPENSION_MAX);
+        let duration = (SUSPENSION_FACTOR * history.duration).clamp(duration_min, SUSPENSION_MAX);
         self.last_quorum_time = match quorum_time {
-            _ if is_proven && !backoff.was_needed => now,
+            _ if is_proven && !history.was_needed => now,
             Some(time) if now < time + UNPROVEN_QUORUM_TIMEOUT => time,
             _ => return Ok(()),
         };
-        (backoff.duration, backoff.is_proven, backoff.was_needed) = (duration, is_proven, false);
+        (history.duration, history.is_proven, history.was_needed) = (duration, is_proven, false);
         self.replace_connection(replica, FeedEvent::RuleViolated(now + duration));
         Err(FeedError::Suspended(violation, duration))
     }

@@ -6,12 +6,12 @@ use qlease_core::{Height, MonotonicTime, ReplicaId};
 use qlease_registry::{DecisionDigest, SignedDecision, find_stored_decision};
 
 use super::activation::check_activation;
-use super::backoff::PeerBackoffs;
 use super::context::Context;
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
 use super::phase::Phase;
 use super::records::RegistryRecords;
+use super::repetition::PeerSchedules;
 use super::transfer::{HEDGE_DELAY, Subject, has_common_digest};
 use crate::ReplicaError;
 use crate::message::{ANNOUNCEMENT_COUNT_MAX, PeerMessage};
@@ -20,7 +20,7 @@ use crate::message::{ANNOUNCEMENT_COUNT_MAX, PeerMessage};
 pub(super) struct DecisionFetcher {
     /// The decisions of each peer's last heartbeat that this replica lacks.
     missing: BTreeMap<ReplicaId, Vec<DecisionDigest>>,
-    backoffs: PeerBackoffs<DecisionDigest>,
+    backoffs: PeerSchedules<DecisionDigest>,
     /// When each peer is asked for decisions that other peers have been asked for.
     hedge_times: BTreeMap<ReplicaId, MonotonicTime>,
     has_new_decisions: bool,

@@ -11,13 +11,13 @@ use qlease_core::{
 };
 use qlease_registry::{ConfigurationChange, KeyRegistration, Registry};
 
-use super::backoff::PeerBackoffs;
 use super::context::Context;
 use super::epochs::Epochs;
 use super::evidence::Violation;
 use super::key_maintenance::KeyMaintenance;
 use super::mempool::{Mempool, PendingRegistration};
 use super::records::EPOCH_CHANGES;
+use super::repetition::PeerSchedules;
 use crate::ReplicaError;
 use crate::event::LedgerEvent;
 use crate::keys::KeyStore;
@@ -37,9 +37,9 @@ pub(super) struct Reconfiguration {
     /// The registrations of the last [`LedgerEvent::KeysRegistered`].
     announced_keys: BTreeMap<ReplicaId, (u64, PublicKey)>,
     /// By epoch and registration index.
-    registration_backoffs: PeerBackoffs<(Epoch, u64)>,
+    registration_backoffs: PeerSchedules<(Epoch, u64)>,
     /// By the open epoch and height of both replicas, which decide what is sent and what is usable.
-    proof_backoffs: PeerBackoffs<[(Epoch, Height); 2]>,
+    proof_backoffs: PeerSchedules<[(Epoch, Height); 2]>,
 }
 
 impl Reconfiguration {
@@ -61,8 +61,8 @@ impl Reconfiguration {
             keys: KeyMaintenance::new(key_store),
             own_closing: None,
             announced_keys: BTreeMap::new(),
-            registration_backoffs: PeerBackoffs::new(),
-            proof_backoffs: PeerBackoffs::new(),
+            registration_backoffs: PeerSchedules::new(),
+            proof_backoffs: PeerSchedules::new(),
         })
     }
 

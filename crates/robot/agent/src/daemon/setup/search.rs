@@ -17,7 +17,7 @@ use qlease_config::HostAddress;
 use qlease_core::directory::GatewayDirectory;
 use qlease_core::discovery::{DiscoveryQuery, LookupResult};
 use qlease_core::join::JoinRequest;
-use qlease_core::{ClusterId, MonotonicTime, TrustBundle};
+use qlease_core::{AttemptTimer, Backoff, ClusterId, MonotonicTime, TrustBundle};
 use qlease_robot::{ConservativeReason, MotionMode};
 
 use super::SetupTask;
@@ -54,8 +54,8 @@ pub(super) struct SiteSearch {
     last_lease_time: MonotonicTime,
     /// The end of [`GATEWAY_OVERLAP`] after the last new directory, or after the agent's start.
     overlap_deadline: MonotonicTime,
-    retry: Backoff,
-    search: Backoff,
+    retry: AttemptTimer,
+    search: AttemptTimer,
     request: Option<JoinRequest>,
     /// The result of the latest attempt to send `request`.
     pub(super) join_state: JoinState,
@@ -68,22 +68,13 @@ pub(super) struct SiteSearch {
     grant_versions: HashMap<ClusterId, u64>,
 }
 
-#[derive(Default)]
-struct Backoff {
-    due_time: MonotonicTime,
-    interval: Duration,
-}
-
-impl Backoff {
-    /// Returns whether an attempt is due, and if so schedules the next.
-    fn start_attempt(&mut self, now: MonotonicTime, interval_max: Duration) -> bool {
-        let is_due = now >= self.due_time;
-        if is_due {
-            self.interval = (2 * self.interval).clamp(RETRY_INTERVAL_MIN, interval_max);
-            self.due_time = now + add_jitter(self.interval);
-        }
-        is_due
+/// Returns whether an attempt is due, and if so schedules the next with jitter.
+fn start_attempt(timer: &mut AttemptTimer, now: MonotonicTime, interval_max: Duration) -> bool {
+    let is_due = timer.try_start_attempt(now, Backoff::new(RETRY_INTERVAL_MIN, interval_max));
+    if is_due {
+        timer.due_time = now + add_jitter(timer.delay);
     }
+    is_due
 }
 
 impl SiteSearch {
@@ -105,11 +96,11 @@ impl SiteSearch {
     ) {
         let now = read_monotonic_time();
         if std::mem::replace(&mut self.request, request) != self.request {
-            self.retry = Backoff::default();
+            self.retry = AttemptTimer::default();
         }
         let MotionMode::Conservative { reason, .. } = self.observe_robot(task, now) else {
             (self.last_lease_time, self.retry, self.search) =
-                (now, Backoff::default(), Backoff::default());
+                (now, AttemptTimer::default(), AttemptTimer::default());
             self.switch_error = None;
             if now >= self.lookup_time && self.needs_lookup(task, now) {
                 self.lookup_time = now + add_jitter(LOOKUP_INTERVAL);
@@ -157,7 +148,7 @@ impl SiteSearch {
             false => RETRY_INTERVAL_MAX,
         };
         if (is_search_needed || self.request.is_some())
-            && self.retry.start_attempt(now, interval_max)
+            && start_attempt(&mut self.retry, now, interval_max)
         {
             let results = self.query_own_gateways(task).await;
             let cluster = task.get_trust_bundle().cluster;
@@ -167,7 +158,7 @@ impl SiteSearch {
                 return;
             }
         }
-        if is_search_needed && self.search.start_attempt(now, SEARCH_INTERVAL_MAX) {
+        if is_search_needed && start_attempt(&mut self.search, now, SEARCH_INTERVAL_MAX) {
             self.search_other_sites(task).await;
         }
     }
@@ -275,7 +266,7 @@ impl SiteSearch {
                 self.overlap_deadline = read_monotonic_time() + GATEWAY_OVERLAP;
                 task.site_state.set_directory(&task.config, directory);
                 task.apply_changes(None).await;
-                self.search = Backoff::default();
+                self.search = AttemptTimer::default();
             }
         }
         results

@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use qlease_core::MonotonicTime;
 use qlease_core::delay_window::DelayWindow;
+use qlease_core::{Backoff, MonotonicTime};
 
-/// The first timeout for a response to begin, in addition to two round trips.
-const RESPONSE_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// How often consecutive failures double [`RESPONSE_TIMEOUT`].
-const DOUBLING_COUNT_MAX: u32 = 2;
+/// The timeout for a response to begin after consecutive failures, in addition to two round trips.
+const RESPONSE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
 
 /// A peer cannot extend its timeouts by delaying its replies beyond this.
 const BASE_ROUND_TRIP_MAX: Duration = Duration::from_millis(500);
@@ -67,8 +64,7 @@ impl Path {
     }
 
     pub(super) fn compute_response_timeout(&self) -> Duration {
-        RESPONSE_TIMEOUT * (1 << self.failure_count.min(DOUBLING_COUNT_MAX))
-            + 2 * self.get_base_round_trip()
+        RESPONSE_BACKOFF.compute_delay(self.failure_count) + 2 * self.get_base_round_trip()
     }
 
     fn get_base_round_trip(&self) -> Duration {

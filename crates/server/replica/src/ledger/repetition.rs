@@ -6,19 +6,19 @@ use std::collections::BTreeMap;
 use qlease_consensus::Timeouts;
 use qlease_core::{MonotonicTime, ReplicaId};
 
-/// The backoffs of one kind of message. A reconnection removes the peer's entry.
-pub(super) type PeerBackoffs<K> = BTreeMap<ReplicaId, Backoff<K>>;
+/// The schedules of one kind of message. A reconnection removes the peer's entry.
+pub(super) type PeerSchedules<K> = BTreeMap<ReplicaId, RepetitionSchedule<K>>;
 
 /// For each message, when it is due again and how often it has been sent.
-pub(super) struct Backoff<K>(BTreeMap<K, (MonotonicTime, u32)>);
+pub(super) struct RepetitionSchedule<K>(BTreeMap<K, (MonotonicTime, u32)>);
 
-impl<K> Default for Backoff<K> {
+impl<K> Default for RepetitionSchedule<K> {
     fn default() -> Self {
         Self(BTreeMap::new())
     }
 }
 
-impl<K: Copy + Ord> Backoff<K> {
+impl<K: Copy + Ord> RepetitionSchedule<K> {
     /// Returns those of `keys` that are due at `now` and that `is_ready` accepts. Forgets the keys
     /// that are not in `keys`.
     pub(super) fn poll_keys(
