@@ -438,16 +438,16 @@ Two replicas were Byzantine, or had their disks emptied, damaged or rolled back.
 The histories have 349 faults, 2,046 acknowledged decisions, 3,647 reads, 395 verified leases and 424,549 trusting verdicts. None shows a lost
 decision or wrong trust. Trust ended at most 2,035 ms after the command's exit.
 
-| Promises of `shared/PROMISES.md` | Check |
-|---|---|
-| P1, B6, B13, R3, R5, AG6, AG8 to AG10, OP1, OP5, OP8, OP21, OP22, EK18, SE2, SE10 to SE12 | Each response agrees with a replay of the final log, read after a restart of all replicas. |
-| P2 (expiry), P3, P4 (served leases), B4, B5, B15, R9, AG1, AG11, RA3, RA13, EK15 | Each verdict, lease and message agrees with the replayed states and the faults' intervals. |
-| B10, AG23, LG9, EK9 | At the end all servers are ready, and each agent trusts exactly its admitted peers. |
-| R8 | Trust ends although the replicas cannot reach each other to commit a revocation. |
-| OP9, OP11, EK2 (count) | Resent removals are in force, unsent and discarded ones are not in the log, and no token exceeds its count. |
-| B20, OP34 | 179 backups cover all earlier acknowledgements. A restore keeps each removal, and the exported log verifies. |
-| R11, AG22, AG26, AG27, OP13, EK23 to EK25 | 47 separate rounds had one or two faulty replicas and 71 epoch changes, many with crashes. Revocations and leases worked with as many more replicas stopped as `status` allowed. |
-| SE17 (gateway keys) | A withdrawn key lost the reports within one 5 s poll, with seven, five and three replicas reachable. |
+The checks were:
+
+- P1, R3, R5: Each response agrees with a replay of the final log, read after a restart of all replicas.
+- P2 (expiry), P3, P4 (served leases), R9: Each verdict, lease and message agrees with the replayed states and the faults' intervals.
+- At the end all servers are ready, and each agent trusts exactly its admitted peers.
+- R8: Trust ends although the replicas cannot reach each other to commit a revocation.
+- Resent removals are in force, unsent and discarded ones are not in the log, and no token exceeds its count.
+- 179 backups cover all earlier acknowledgements. A restore keeps each removal, and the exported log verifies.
+- R11: 47 separate rounds had one or two faulty replicas and 71 epoch changes, many with crashes. Revocations and leases worked with as many more replicas stopped as `status` allowed.
+- A withdrawn key lost the reports within one 5 s poll, with seven, five and three replicas reachable.
 
 Four results of the checker are not violations. Three are documented exits with code 3, of `backup restore` and `decision resend`. The fourth called
 a revocation's correction forged, because the command prints its digest only after the submission.
@@ -455,7 +455,7 @@ a revocation's correction forged, because the command prints its digest only aft
 Slow links showed two bugs: [a false quorum alert](bugs/console-read-causes-false-quorum-alert.md) and
 [leases that end in a large import](bugs/large-import-ends-site-leases.md).
 
-Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), power loss and full disks, leases that no gateway served, lying gateways,
+Not checked: latency and scale (P5), clock faults (R7), power loss and full disks, leases that no gateway served, lying gateways,
 the rules of feeds and sessions, client libraries, connectors, the console's other promises, upgrades, deployment, alerts and limits on input.
 
 ## Recorded histories of 6cea72a4
@@ -467,19 +467,19 @@ Two replicas were Byzantine, or had their disks emptied, damaged or rolled back.
 The histories have 216 faults, 12 key rotations, 999 acknowledged decisions, 285 further revocation commands, 1,434 reads, 198 verified leases and 232,033 trusting verdicts.
 None shows a lost decision or wrong trust. Trust ended at most 2,024 ms after the command's exit.
 
-| Promises of `shared/PROMISES.md` | Check |
-|---|---|
-| P1, B6, B13, R3, R5, AG6, AG8 to AG10, OP1, OP5, OP8, OP21, OP22, EK18, SE2, SE10 to SE12 | Each response agrees with a replay of the final log, read after a restart of all replicas. |
-| P2 (expiry), P3, P4 (served leases), B4, B5, B15, R9, AG1, AG11, RA3, RA13, EK15 | Each verdict, lease and message agrees with the replayed states and the faults' intervals. |
-| B10, AG23, LG9, EK9 | At the end all servers are ready, and each agent trusts exactly its admitted peers. Four replicas exited after disk damage, and rejoined with empty disks. |
-| OP9, OP17 and OP18 (four list formats), OP27 (enrolment) | Each read has every confirmed or resent revocation and the imported number of robots. No robot in a note or further section is revoked. |
-| B20, OP34, BK1, BK2, BK5 (coverage), BK11 (robots) | 80 online and 3 offline backups cover all earlier acknowledgements. A restore keeps each robot's status, site, zones and key, and the exported log verifies. |
+The checks were:
 
-The checker first failed two runs, and was corrected afterwards. It expected one decision where a revocation without a preview added a correction (P1, OP1).
-It also misread `undone` of `decision status` (OP8), which names admissions and reinstatements too, but gives exit code 3 only for a removal. The corrected checker passes all three, and detects 30 of 30 mutations.
+- P1, R3, R5: Each response agrees with a replay of the final log, read after a restart of all replicas.
+- P2 (expiry), P3, P4 (served leases), R9: Each verdict, lease and message agrees with the replayed states and the faults' intervals.
+- At the end all servers are ready, and each agent trusts exactly its admitted peers. Four replicas exited after disk damage, and rejoined with empty disks.
+- Each read has every confirmed or resent revocation and the imported number of robots. No robot in a note or further section is revoked.
+- 80 online and 3 offline backups cover all earlier acknowledgements. A restore keeps each robot's status, site, zones and key, and the exported log verifies.
+
+The checker first failed two runs, and was corrected afterwards. It expected one decision where a revocation without a preview added a correction (P1).
+It also misread `undone` of `decision status`, which names admissions and reinstatements too, but gives exit code 3 only for a removal. The corrected checker passes all three, and detects 30 of 30 mutations.
 Three further runs of 60 s, which the counts omit, passed it without a change. So did three full runs after the last fix, on cfd5d1d.
 
-Not checked: latency and scale (P5, B1 to B3, B8, B9), clock faults (R7), censorship (R8), power loss and full disks, leases that no gateway served, lying gateways,
+Not checked: latency and scale (P5), clock faults (R7), censorship (R8), power loss and full disks, leases that no gateway served, lying gateways,
 replica replacement, join tokens, gateway keys, discarded decisions, the rules of feeds and sessions, client libraries, connectors, the console, upgrades, deployment, alerts and limits on input.
 
 ## Not done

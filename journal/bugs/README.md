@@ -6,8 +6,8 @@ mechanism or the release that had it is gone.
 
 ## Open (6)
 
-- [A revocation during a burst on slow links takes over 3 s (K16)](burst-delays-revocation-on-slow-links.md)
-- [An empty replica cannot rejoin beside two that withhold votes (W12)](empty-replica-cannot-rejoin-beside-two-faulty.md)
+- [A revocation during a burst on slow links takes over 3 s](burst-delays-revocation-on-slow-links.md)
+- [An empty replica cannot rejoin beside two that withhold votes](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A longer path with jitter counts as an overload](jittery-long-path-counts-as-overload.md)
 - [One lost notice delays distrust while the other gateway withholds](lost-notice-beside-withholding-gateway.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
@@ -15,13 +15,13 @@ mechanism or the release that had it is gone.
 
 ## Partly fixed (8)
 
-- [A site that boots without pair keys is slow (K13)](boot-without-pair-keys-slows-robots.md)
+- [A site that boots without pair keys is slow](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
-- [A host on the network can end leases and trust early (K4)](forged-notices-end-trust.md)
+- [A host on the network can end leases and trust early](forged-notices-end-trust.md)
 - [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
-- [An overloaded radio ends leases (K14, T2)](radio-overload-ends-leases.md)
-- [A short router queue makes renewals miss P5 (K9)](short-uplink-queue-delays-renewals.md)
+- [An overloaded radio ends leases](radio-overload-ends-leases.md)
+- [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
 ## Fixed (413)
@@ -48,7 +48,7 @@ mechanism or the release that had it is gone.
 - [The printed end of a backup is its last author's clock](backup-time-hides-later-revocation.md)
 - [A backward step of over 2 s revives earlier leases](backward-step-revives-leases.md)
 - [A backward step of all replicas' clocks slows robots for three times its length](backward-step-triples-slowdown.md)
-- [A benchmark could hide a violation (T6)](benchmark-repeats-run-with-violation.md)
+- [A benchmark could hide a violation](benchmark-repeats-run-with-violation.md)
 - [`--block-unknown` blocks the words of titles and notes, and later notes then revoke robots](block-unknown-blocks-note-words.md)
 - [`revoke --block-unknown` succeeded while the robot enrolled](block-unknown-succeeds-while-robot-enrols.md)
 - [A disk that blocks for 3 s stops attestations](blocked-disk-stops-attestations.md)
@@ -57,41 +57,41 @@ mechanism or the release that had it is gone.
 - [A capitalized ID makes a list revoke excluded robots and omit listed ones](capitalized-id-disables-sections.md)
 - [A challenge waits for longer than its 3 s](challenge-exceeds-its-timeout.md)
 - [A greeting dropped numeric IDs](chat-message-drops-numeric-ids.md)
-- [A CI step passed without running (T6)](ci-passes-without-slow-links.md)
-- [CI ran no upgrade, and no full load in real time (T5)](ci-runs-no-upgrade.md)
+- [A CI step passed without running](ci-passes-without-slow-links.md)
+- [CI ran no upgrade, and no full load in real time](ci-runs-no-upgrade.md)
 - [After a key rotation, a client on a slow link could acknowledge nothing](client-never-learns-epochs-on-slow-link.md)
 - [A forward step of the monotonic clock ended trust in a robot for good](clock-error-keeps-robot-distrusted.md)
 - [A successful command sometimes ended with SIGABRT](command-aborts-during-exit.md)
 - [Without a quorum, a number in a comment makes a list revoke its excluded robots](comment-disables-unverified-sections.md)
 - [Parallel commands from one host use up its connections](connection-limit-starves-parallel-revocations.md)
 - [The console's API acknowledges a change whose content is empty or misspelt](console-acknowledges-empty-change.md)
-- [An approval during a loss of quorum never showed its outcome (U4)](console-approval-outcome-unresolved.md)
-- [The console enrolled robots that the operator had not seen (U1)](console-approves-unseen-robots.md)
+- [An approval during a loss of quorum never showed its outcome](console-approval-outcome-unresolved.md)
+- [The console enrolled robots that the operator had not seen](console-approves-unseen-robots.md)
 - [Back ticked all contacts again](console-contacts-selection-lost.md)
 - [The console's copy did not follow what its key can read](console-copy-ignores-read-scope.md)
 - [A console revokes a robot after its rejected revocation was discarded](console-corrects-discarded-revocation.md)
 - [A revocation that was previewed without a quorum counts another site's robot twice](console-counts-foreign-robot-twice.md)
 - [A console gives up an unsaved revocation without an alert](console-drops-unsaved-revocation.md)
 - [After a restart, the console denied an applied operation](console-forgets-operation-after-restart.md)
-- [A refused approval left the earlier success on the page (U3)](console-hides-refused-approval.md)
+- [A refused approval left the earlier success on the page](console-hides-refused-approval.md)
 - [The console deleted a rejected saved revocation without a word](console-hides-rejected-saved-revocation.md)
 - [The console says that no gateway answers if one host of a gateway name is down](console-ignores-gateway-behind-shared-name.md)
-- [A console with a removed key showed its role and blamed the gateways (U15)](console-ignores-removed-key.md)
+- [A console with a removed key showed its role and blamed the gateways](console-ignores-removed-key.md)
 - [The console ignores an approval right after another](console-ignores-second-approval.md)
 - [The console never loaded on a link of 1 Mbit/s](console-never-loads-on-slow-link.md)
-- [The console offered another token's file (U2)](console-offers-wrong-token-file.md)
+- [The console offered another token's file](console-offers-wrong-token-file.md)
 - [The console omitted parts of a revocation's result](console-omits-partial-result.md)
-- [Rows jumped, and a robot's page contradicted itself (U16)](console-pages-jump-and-contradict.md)
+- [Rows jumped, and a robot's page contradicted itself](console-pages-jump-and-contradict.md)
 - [The console reports no quorum while it reads the registry over a slow link](console-read-causes-false-quorum-alert.md)
 - [A shared console readmits a session that the provider has refused](console-readmits-ended-session.md)
-- [A preview waited without end, and a failed download blamed the console (U11)](console-request-hangs-or-names-wrong-cause.md)
+- [A preview waited without end, and a failed download blamed the console](console-request-hangs-or-names-wrong-cause.md)
 - [A result repeated the preview's "Nothing changes"](console-result-repeats-preview.md)
 - [A console sent a revocation after it was discarded](console-sends-discarded-revocation.md)
 - [The console showed a lifted revocation as in force](console-shows-lifted-revocation-in-force.md)
-- [Four small false reports (U17)](console-small-false-reports.md)
+- [Four small false reports](console-small-false-reports.md)
 - [The console answered 200 for a revocation that it never sent](console-submit-200-unsent-revocation.md)
 - [A suggestion in the console did not select its robot](console-suggestion-selects-nothing.md)
-- [A responder was told that somebody else must act on a cloned key (U14)](console-tells-responder-to-wait.md)
+- [A responder was told that somebody else must act on a cloned key](console-tells-responder-to-wait.md)
 - [The contact list does not say that the suspect's own reports are missing](contacts-hide-gap-in-suspect-reports.md)
 - [The contact list does not say that a moved robot's reports are missing](contacts-hide-moved-witness.md)
 - [The contact list does not say that a retired robot's reports are missing](contacts-hide-retired-witness.md)
@@ -103,7 +103,7 @@ mechanism or the release that had it is gone.
 - [Offline verification accepts a copied lease](copied-lease-passes-offline-verification.md)
 - [Robots stay slow for minutes after all replicas' clocks step back](corrected-replica-clocks-slow-robots.md)
 - [A correcting decision is sent before its digest is printed](correction-digest-follows-submission.md)
-- [Robots that gather at one access point are sometimes slowed (K13, T2)](crowded-zone-slows-robots.md)
+- [Robots that gather at one access point are sometimes slowed](crowded-zone-slows-robots.md)
 - [Replicas without peers counted as ready](cut-off-replicas-count-as-ready.md)
 - [Damage to a vote from just before a power loss is undetected](damage-before-power-loss-is-undetected.md)
 - [A moved robot with a damaged `sites.toml` silently returns to its former site](damaged-site-file-strands-moved-robot.md)
@@ -117,7 +117,7 @@ mechanism or the release that had it is gone.
 - [`decision discard` succeeded without deleting](discard-reports-success-without-deleting.md)
 - [A firewall that admits only the agent's port blocks joins and moves](discovery-ignores-listen-port.md)
 - [The disk forecast counts a move to another file system as growth](disk-forecast-counts-move-as-growth.md)
-- [A restart ended the low-disk warning (U13)](disk-forecast-lost-at-restart.md)
+- [A restart ended the low-disk warning](disk-forecast-lost-at-restart.md)
 - [One slow link keeps five working replicas from issuing leases](distant-peer-cannot-confirm-clock.md)
 - [Ditto marks dropped rows from a revocation](ditto-marks-drop-rows.md)
 - [The doctor calls a recovering replica stopped](doctor-calls-recovering-replica-stopped.md)
@@ -130,7 +130,7 @@ mechanism or the release that had it is gone.
 - [A door without a network admitted a robot that had left it](door-admits-passing-robot.md)
 - [Text that the list reader dropped changed the selection](dropped-text-changes-selection.md)
 - [A gateway's IPv6 record kept a revoked robot at full speed until its lease expired](dual-stack-gateway-defeats-removal-notice.md)
-- [An ID that two neighbours showed was trusted (K1)](duplicate-id-trusted.md)
+- [An ID that two neighbours showed was trusted](duplicate-id-trusted.md)
 - [An earlier admission of one robot holds back a saved revocation of many](earlier-admission-holds-saved-revocation.md)
 - [After `rules activate`, a replica of 0.3.0 counts as ready although it follows no block](earlier-replica-counts-as-ready-after-activation.md)
 - [An edited export selects no robot and cannot be imported](edited-export-is-refused.md)
@@ -155,12 +155,12 @@ mechanism or the release that had it is gone.
 - [A failed `init replica` could not be repeated](failed-init-replica-cannot-be-repeated.md)
 - [A failed reload was never repeated](failed-reload-never-retried.md)
 - [After a start without a quorum, deploy.yml refuses to continue with an unchanged file](failed-start-blocks-playbook.md)
-- [A gateway's failure overloads an access point with 250 robots (K12, T3)](failover-overloads-dense-access-point.md)
+- [A gateway's failure overloads an access point with 250 robots](failover-overloads-dense-access-point.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [A fast clock makes `decision resend` reverse later trust without asking](fast-clock-hides-later-trust.md)
 - [The first row of a table without a header was dropped](first-pasted-row-dropped.md)
-- [Forged datagrams get a correct feed suspended (K4)](forged-datagrams-suspend-feeds.md)
-- [A fourth suspension for volume counts as proof of a fault (K11)](fourth-volume-suspension-counts-as-proof.md)
+- [Forged datagrams get a correct feed suspended](forged-datagrams-suspend-feeds.md)
+- [A fourth suspension for volume counts as proof of a fault](fourth-volume-suspension-counts-as-proof.md)
 - [A full state directory lost new gateways without a report](full-state-directory-loses-gateways-silently.md)
 - [Robots under a heading such as Keep were reinstated](further-section-reinstated.md)
 - [A gateway never connected to the successor of a replica that kept running](gateway-keeps-replaced-replica.md)
@@ -170,7 +170,7 @@ mechanism or the release that had it is gone.
 - [Restarting one of two gateways slowed robots that use detections](gateway-restart-ends-matches.md)
 - [Restarting one gateway on a thin uplink ends the leases of the other](gateway-restart-fills-uplink.md)
 - [A gateway's restart loses its contact reports](gateway-restart-loses-contacts.md)
-- [A faulty gateway took over a session at a gateway behind NAT (K5)](gateway-takes-over-session-behind-nat.md)
+- [A faulty gateway took over a session at a gateway behind NAT](gateway-takes-over-session-behind-nat.md)
 - [A header selects a robot whose ID is a column name](header-selects-robot-with-column-name.md)
 - [The console and the monitoring ports have no TLS](http-ports-lack-tls.md)
 - [Two hung replicas let a removed key read reports after an uplink outage](hung-replicas-delay-key-removal.md)
@@ -187,7 +187,7 @@ mechanism or the release that had it is gone.
 - [An import enrolled retired rows as active](import-retired-rows-become-active.md)
 - [`decision status` never resolves an inherited decision](inherited-decision-has-unknown-outcome.md)
 - [A gateway that reaches fewer than three replicas gives reports to a removed key](isolated-gateway-keeps-removed-operator.md)
-- [Jitter with loss makes renewals miss P5 (K13)](jitter-with-loss-delays-renewals.md)
+- [Jitter with loss makes renewals miss P5](jitter-with-loss-delays-renewals.md)
 - [A robot that was once moved repeats its join request in the wrong site](join-after-move-asks-former-site.md)
 - [`join` says that a moved robot waits for an operator](join-after-move-reports-waiting.md)
 - [A repeated `join` fails on a full disk, so a start script starts no agent](join-fails-on-full-disk.md)
@@ -210,7 +210,7 @@ mechanism or the release that had it is gone.
 - [One late sync makes a gateway defer a robot's certificates for up to an hour](late-sync-defers-certificates.md)
 - [A later end was reported as an immediate removal](later-end-reported-as-removal.md)
 - [A list that starts with `Do not revoke:` revokes that section](leading-exclusion-is-revoked.md)
-- [A leap second extended a lease by 1 s (K2)](leap-second-extends-lease.md)
+- [A leap second extended a lease by 1 s](leap-second-extends-lease.md)
 - [A periodic signal kept a library call from timing out](library-call-hangs-with-timer-signal.md)
 - [A neighbour that passes during a short stall of the agent is missing from the contact list](library-drops-contacts-of-agent-stall.md)
 - [A forked child hung when it freed the inherited client](library-fork-child-hangs.md)
@@ -254,7 +254,7 @@ mechanism or the release that had it is gone.
 - [One gateway's crash ends leases after a period of long round trips](overload-delays-gateway-failover.md)
 - [A connection stalled for good after a brief loss of its route](pacer-stalls-feeds-after-route-loss.md)
 - [`status` says that robots slow down during a partition, but they keep their leases](partition-reported-as-slowing-robots.md)
-- [A faulty replica could read the log again and again (K7)](peer-rereads-whole-log.md)
+- [A faulty replica could read the log again and again](peer-rereads-whole-log.md)
 - [`deploy.yml` gave a replaced replica an older trust bundle](playbook-breaks-replaced-replica.md)
 - [`recover.yml` continued after its quorum check had failed](playbook-continues-after-failed-guard.md)
 - [The playbook does not undo a failed change after the deployment file is reverted](playbook-ignores-reverted-change.md)
@@ -262,8 +262,8 @@ mechanism or the release that had it is gone.
 - [The playbook changes the last running gateway's port if a dead host is also published](playbook-port-guard-counts-dead-host.md)
 - [The playbooks ignore a cluster's signature suite](playbook-resets-signature-suite.md)
 - [Both copies of a replica's progress share one disk block](progress-copies-share-a-block.md)
-- [A faulty proposer filled every disk with padding (K3)](proposer-pads-blocks.md)
-- [The shared console got no refresh token from some providers (K18)](proxy-requests-no-refresh-token.md)
+- [A faulty proposer filled every disk with padding](proposer-pads-blocks.md)
+- [The shared console got no refresh token from some providers](proxy-requests-no-refresh-token.md)
 - [A quick restart of an agent loses a contact without a gap](quick-restart-hides-lost-contact.md)
 - [An idle thin uplink counted as fast](quiet-thin-uplink-counts-as-fast.md)
 - [A quoted cell between two line breaks revokes the robot that it mentions](quoted-cell-read-as-ditto-marks.md)
@@ -283,12 +283,12 @@ mechanism or the release that had it is gone.
 - [A rejected `relay_datagram` starts the stream of datagrams](rejected-relay-starts-datagram-stream.md)
 - [A gateway outage delayed reloads](reload-delayed-during-gateway-outage.md)
 - [A proposal with a removed approver has an unknown outcome forever](removed-approver-leaves-outcome-unknown.md)
-- [A removed operator can still read robots' reports (W29)](removed-operator-reads-reports.md)
+- [A removed operator can still read robots' reports](removed-operator-reads-reports.md)
 - [A replica reports a repaired audit log, but cannot start again](repaired-replica-cannot-restart.md)
 - [A repeated proposal with a removed approver prints two results](repeated-proposal-prints-two-results.md)
 - [A repeated `init cluster --backup` resets the reviewed list of robots](repeated-restore-resets-reviewed-list.md)
 - [A replaced key's progress mark hides its successor's rollbacks](replaced-key-leaves-progress-mark.md)
-- [A robot stayed "normal" after its key was replaced (U12)](replaced-key-reported-normal.md)
+- [A robot stayed "normal" after its key was replaced](replaced-key-reported-normal.md)
 - [`replace-replica` accepted the keys of a replica that had been replaced](replaced-replica-key-accepted-again.md)
 - [A replica's replacement took the zone names from robots](replacement-drops-zone-names.md)
 - [A replica that is replaced on its own host registers its predecessor's attestation key](replacement-reuses-suspect-next-key.md)
@@ -310,19 +310,19 @@ mechanism or the release that had it is gone.
 - [An unsaved revocation had the exit code of a saved one](resend-succeeds-for-unsaved-revocation.md)
 - [One unknown ID voided a responder's revocation](responder-block-unknown-refuses-all.md)
 - [A restart without a lease forgot the policy's conservative speed](restart-forgets-policy-speed.md)
-- [A restarted gateway trusts a replaced replica's keys again (K8)](restarted-gateway-forgets-replaced-key.md)
+- [A restarted gateway trusts a replaced replica's keys again](restarted-gateway-forgets-replaced-key.md)
 - [A restore omitted retired sites](restore-omits-retired-sites.md)
 - [A repeated restore reports a predecessor's retirement as skipped](restore-reports-retirement-of-predecessor.md)
 - [A test failed when its second cluster reused the first one's ports](restore-test-reuses-gateway-ports.md)
 - [A restored cell reinstates a robot that has left it](restored-cell-reinstates-departed-robot.md)
 - [A start without the data directory made that directory count as rolled back](restored-directory-reported-as-rollback.md)
-- [A gateway suspends a correct replica that resumes (K11)](resumed-replica-suspended-after-gateway-restart.md)
+- [A gateway suspends a correct replica that resumes](resumed-replica-suspended-after-gateway-restart.md)
 - [A retired key's join request blocks the approval of the robot's replacement](retired-key-blocks-replacement-approval.md)
 - [A revocation ignores a retired row without an ID](retired-row-without-id-is-ignored.md)
 - [A retired site appears as a number in roles, decisions and histories](retired-site-shown-as-number.md)
 - [A retirement of revoked robots retired a reinstated one](retirement-by-selector-retires-reinstated-robot.md)
 - [A returning cell refused the revocation of another cell's robot](returning-cell-refuses-foreign-revocation.md)
-- [The deadline of R8 started late behind a full window (K6)](revocation-deadline-starts-late.md)
+- [The deadline of R8 started late behind a full window](revocation-deadline-starts-late.md)
 - [A revocation by ID was submitted with its preview's timeout](revocation-keeps-preview-timeout.md)
 - [`robot revoke` exits with 0 for a robot that stays active, if it enrols during the preview](revoke-succeeds-when-id-corrects-to-itself.md)
 - [`--revoked-by` silently omits robots with more than eight revocations](revoked-by-omits-robot-with-long-history.md)
@@ -360,11 +360,11 @@ mechanism or the release that had it is gone.
 - [The ROS 2 adapter slows an observe-only robot after a failed check](ros2-slows-observe-only-robot.md)
 - [The ROS 2 adapter used a whole core without a command publisher](ros2-spins-without-command-publisher.md)
 - [An undecodable zone slows a robot until the adapter restarts](ros2-undecodable-zone-outlasts-publisher.md)
-- [A key rotation delays renewals on a thin uplink (K10)](rotation-delays-renewals.md)
+- [A key rotation delays renewals on a thin uplink](rotation-delays-renewals.md)
 - [A gateway withholds contacts for a second after a key rotation](rotation-withholds-contacts.md)
 - [A key rotation without five attestation keys stopped the cluster for good](rotation-without-closing-quorum-stops-cluster.md)
 - [`deploy.yml` failed after the runbook's replacement of a gateway key](runbook-gateway-key-blocks-playbook.md)
-- [A faulty replica saved feed credit and spent it at once (K7)](saved-feed-credit-fills-uplink.md)
+- [A faulty replica saved feed credit and spent it at once](saved-feed-credit-fills-uplink.md)
 - [A second click on Approve reports that no robot was enrolled](second-approval-hides-enrolment.md)
 - [Two clusters that share an operator key erased each other's newest trust bundle](second-cluster-erases-newest-bundle.md)
 - [A second port of one gateway ends the trust between all robots](second-gateway-port-ends-peer-trust.md)
@@ -375,14 +375,14 @@ mechanism or the release that had it is gone.
 - [A restarted gateway loads another gateway's contact file](shared-directory-hides-contacts.md)
 - [Robots counted as silent when one name served two gateways](shared-gateway-name-hides-reports.md)
 - [After a short uplink outage, a gateway downloads a snapshot every 2 s](short-outage-starts-snapshot-loop.md)
-- [`QleaseRobotsSilent` missed a partial outage, and ended during a long one (K17)](silent-alert-misses-and-forgets-outage.md)
+- [`QleaseRobotsSilent` missed a partial outage, and ended during a long one](silent-alert-misses-and-forgets-outage.md)
 - [No alert fires for a silent site if its gateways failed with the radio](silent-alert-misses-outage-with-gateways.md)
 - [Two simulations of one seed can differ](simulation-differs-between-equal-runs.md)
 - [`site apply` reports only a rejection after it has reopened a retired site](site-apply-hides-partial-result.md)
 - [`site move` opened retired zones again](site-move-reopens-retired-zones.md)
-- [A slewed clock extended a lease (K2)](slewed-clock-extends-lease.md)
+- [A slewed clock extended a lease](slewed-clock-extends-lease.md)
 - [A slow link holds back a saved revocation](slow-log-read-holds-saved-revocation.md)
-- [A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)](slow-radio-misses-targets.md)
+- [A radio of 6 Mbit/s misses P5 with the default suite](slow-radio-misses-targets.md)
 - [A slow replica prolonged the outage of a fast uplink](slow-replica-prolongs-uplink-outage.md)
 - [A large revocation times out while it is still being sent](slow-upload-times-out-revocation.md)
 - [Ten robots that are switched off hide a later outage](small-outage-hides-large-one.md)
@@ -433,8 +433,8 @@ mechanism or the release that had it is gone.
 - [`robot waiting` misses requests at a newly published gateway](waiting-omits-published-gateway.md)
 - [A table with over 256 columns revokes no robot](wide-table-revokes-nothing.md)
 - [A withdrawn gateway key read robots' reports for 20 s](withdrawn-gateway-key-reads-reports.md)
-- [A faulty replica delays an epoch change by 1 s (K7)](withheld-epoch-change-delays-leases.md)
-- [A withholding gateway slows robots on a dense access point (K12, T2)](withholding-gateway-slows-dense-site.md)
+- [A faulty replica delays an epoch change by 1 s](withheld-epoch-change-delays-leases.md)
+- [A withholding gateway slows robots on a dense access point](withholding-gateway-slows-dense-site.md)
 - [Removing a zone from many robots briefly slowed those with many neighbours](zone-change-slows-site.md)
 - [Zone names come up to 16 s after a quorum returns](zone-names-late-after-quorum-returns.md)
 - [Zone names came up to 16 s after the leases](zone-names-late-after-uplink-returns.md)
@@ -477,9 +477,9 @@ mechanism or the release that had it is gone.
 
 ## Not reproduced (1)
 
-- [A faulty gateway suppresses refreshes through a correct one (K8)](gateway-suppresses-refreshes.md)
+- [A faulty gateway suppresses refreshes through a correct one](gateway-suppresses-refreshes.md)
 
 ## Refuted (2)
 
-- [A site recovers late from a stall (K15)](late-recovery-after-stall.md)
-- [Servers were still growing at the end of the longest run (K20)](server-memory-keeps-growing.md)
+- [A site recovers late from a stall](late-recovery-after-stall.md)
+- [Servers were still growing at the end of the longest run](server-memory-keeps-growing.md)

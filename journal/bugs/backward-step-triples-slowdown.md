@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** robots return to normal speed by themselves once leases arrive (LG9). [The earlier fix](corrected-replica-clocks-slow-robots.md)
+- **Promise:** robots return to normal speed by themselves once leases arrive. [The earlier fix](corrected-replica-clocks-slow-robots.md)
   was meant to slow robots with correct clocks only for the step plus a few seconds.
 - **Symptom:** the replicas' clocks go back 20 s to the correct time. Four agents with correct clocks report `no_quorum` until 20 s after the step,
   `expired_on_arrival` until 44 s, and `no_key_proof` for each other until 64 s. If their site changes every 2 s, they recover after 45 s.

@@ -1,4 +1,4 @@
-# A benchmark could hide a violation (T6)
+# A benchmark could hide a violation
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A site that boots without pair keys is slow (K13)
+# A site that boots without pair keys is slow
 
 - **Status:** partly fixed
 - **Found by:** the project's own measurements.

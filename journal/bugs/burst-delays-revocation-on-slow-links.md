@@ -1,4 +1,4 @@
-# A revocation during a burst on slow links takes over 3 s (K16)
+# A revocation during a burst on slow links takes over 3 s
 
 - **Status:** open
 - **Found by:** the project's own measurements.

@@ -1,4 +1,4 @@
-# CI ran no upgrade, and no full load in real time (T5)
+# CI ran no upgrade, and no full load in real time
 
 - **Status:** fixed for the upgrade
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# An approval during a loss of quorum never showed its outcome (U4)
+# An approval during a loss of quorum never showed its outcome
 
 - **Status:** fixed
 

@@ -1,4 +1,4 @@
-# The console enrolled robots that the operator had not seen (U1)
+# The console enrolled robots that the operator had not seen
 
 - **Status:** fixed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** The result says which IDs were not applied, and the others were (CO6).
+- **Promise:** The result says which IDs were not applied, and the others were.
 - **Symptom:** On the shared console of north, one robot of north and one of south were revoked without a quorum. Once that returned,
   the page said "2 not applied, 1 applied", and the alert "not applied to 2 of its IDs". Both listed the south robot twice.
 - **Cause:** The replicas reject its entry, and the later plan also lists it as `ineligible`. `create_report` in

@@ -1,4 +1,4 @@
-# A refused approval left the earlier success on the page (U3)
+# A refused approval left the earlier success on the page
 
 - **Status:** fixed
 

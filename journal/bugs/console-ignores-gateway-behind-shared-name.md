@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** The console shows robots' modes (CO1).
+- **Promise:** The console shows robots' modes.
 - **Symptom:** one of the two addresses of a name had no gateway, and the other gave reports. The banner said "No gateway answers with
   reports", and the site's verdict was "Unknown: no gateway answers".
 - **Cause:** as in [`robot explain`](explain-ignores-report-behind-shared-name.md). A name has one error for all its hosts, and

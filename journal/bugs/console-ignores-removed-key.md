@@ -1,4 +1,4 @@
-# A console with a removed key showed its role and blamed the gateways (U15)
+# A console with a removed key showed its role and blamed the gateways
 
 - **Status:** fixed
 

@@ -1,4 +1,4 @@
-# The console offered another token's file (U2)
+# The console offered another token's file
 
 - **Status:** fixed
 

@@ -1,4 +1,4 @@
-# Rows jumped, and a robot's page contradicted itself (U16)
+# Rows jumped, and a robot's page contradicted itself
 
 - **Status:** fixed
 

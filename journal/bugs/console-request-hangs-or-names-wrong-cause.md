@@ -1,4 +1,4 @@
-# A preview waited without end, and a failed download blamed the console (U11)
+# A preview waited without end, and a failed download blamed the console
 
 - **Status:** fixed
 

@@ -1,4 +1,4 @@
-# Four small false reports (U17)
+# Four small false reports
 
 - **Status:** fixed
 

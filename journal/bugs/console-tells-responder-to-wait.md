@@ -1,4 +1,4 @@
-# A responder was told that somebody else must act on a cloned key (U14)
+# A responder was told that somebody else must act on a cloned key
 
 - **Status:** fixed
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
-  (OP31, `docs/exposure.md`).
+  (`docs/exposure.md`).
   That holds whether or not either robot was trusted.
 - **Symptom:** A revoked robot's agent started, and its planner named a suspect. The robot was neither among the suspect's contacts nor
   in `uncovered_robots`.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot that named the suspect or that it named, trusted or not, and says whose
-  reports have gaps (OP31).
+  reports have gaps.
 - **Symptom:** the list had three robots that only the suspect had named. After one was revoked and one moved to south, it had only the
   third. Of six neighbours with running agents, five left the list when all were revoked.
 - **Cause:** reports hold hashes. `list_witnesses` in `crates/server/gateway/src/contact_history.rs` matches the suspect's only against

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot that named the suspect or that it named, trusted or not, and says whose
-  reports have gaps (OP31). A check accepts 1,024 robots.
+  reports have gaps. A check accepts 1,024 robots.
 - **Symptom:** a suspect named 257 neighbours in each check. The list had 256, and the suspect's reports counted as covering the
   period.
 - **Cause:** `open_contact` in `crates/robot/agent/src/daemon/contacts.rs` refuses the 257th before the core sees it, so `ContactLog`

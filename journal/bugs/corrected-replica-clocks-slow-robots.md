@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** robots return to normal speed by themselves once leases arrive (LG9), and R7 allows for a backward step such as a leap second.
+- **Promise:** robots return to normal speed by themselves once leases arrive, and R7 allows for a backward step such as a leap second.
   The shared error is outside the clock assumption, but the slowdown begins only when all clocks are right again.
 - **Symptom:** with four agents and default settings, while all seven replicas are ready:
 

@@ -1,4 +1,4 @@
-# Robots that gather at one access point are sometimes slowed (K13, T2)
+# Robots that gather at one access point are sometimes slowed
 
 - **Status:** fixed
 - **Found by:** the project's own measurements.

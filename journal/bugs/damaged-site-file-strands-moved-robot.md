@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** The agent remembers its new site (EK9), and this state file repairs itself (RA20).
+- **Promise:** The agent remembers its new site, and this state file repairs itself.
 - **Symptom:** A moved robot restarts with an empty `sites.toml`, and cannot reach its former site. It stays slowed and asks only
   that site's gateways. `status` does not mention the file.
 - **Cause:** `SiteState::load` in `crates/robot/agent/src/site_state.rs` replaces any read error with an empty state. The file is the

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** `listen_address` is the agent's local UDP address, and after `robot move` the agent finds the new site (EK9).
+- **Promise:** `listen_address` is the agent's local UDP address, and after `robot move` the agent finds the new site.
 - **Symptom:** behind such a firewall a robot had its lease, but had none 50 s after a move, with the reason `no_grant`. `join
   --listen` reported `gateway_unreachable`, and `robot waiting` did not list the robot.
 - **Cause:** `DiscoveryClient::open` and `fetch_own_lease` in `crates/robot/agent/src` always bind a free port. `SourcePort` allows for

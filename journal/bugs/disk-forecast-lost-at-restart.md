@@ -1,4 +1,4 @@
-# A restart ended the low-disk warning (U13)
+# A restart ended the low-disk warning
 
 - **Status:** fixed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** `doctor` checks the files and the running agent (OP14). `docs/add-robots.md` runs it after the steps that need root.
+- **Promise:** `doctor` checks the files and the running agent. `docs/add-robots.md` runs it after the steps that need root.
 - **Symptom:** `qlease-agent status` said `cannot write state: Permission denied`. As root, `doctor` printed only `ok` rows. Such an agent
   [forgets a replica's replacement](read-only-gateway-forgets-replaced-key.md) when it restarts.
 - **Cause:** `doctor` tests the directory with its own privileges. `check_status` in `crates/robot/agent-cli/src/doctor.rs` has the agent's

@@ -1,4 +1,4 @@
-# An ID that two neighbours showed was trusted (K1)
+# An ID that two neighbours showed was trusted
 
 - **Status:** fixed
 - **Found by:** A model that wrote none of the code.

@@ -1,4 +1,4 @@
-# An empty replica cannot rejoin beside two that withhold votes (W12)
+# An empty replica cannot rejoin beside two that withhold votes
 
 - **Status:** open
 - **Found by:** the project's own measurements.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** `robot explain` names the cause and the next step (OP30).
+- **Promise:** `robot explain` names the cause and the next step.
 - **Symptom:** one of the two addresses of a name had no gateway. The command had a fresh report of `zone_not_admitted` from the other,
   but its only finding was "No gateway of the site gives this client reports".
 - **Cause:** `fetch_site_status` keeps one error for each name. `explain_report` in `crates/operator/client/src/explain.rs` takes an

@@ -1,4 +1,4 @@
-# A gateway's failure overloads an access point with 250 robots (K12, T3)
+# A gateway's failure overloads an access point with 250 robots
 
 - **Status:** fixed for 250 robots by [admission](../admission.md#a-second-reading): five faults on 20 seeds keep the renewal budget. It is open for 600. The rest describes 0.4.0.
 - **Found by:** the project's own measurements.

@@ -1,4 +1,4 @@
-# Forged datagrams get a correct feed suspended (K4)
+# Forged datagrams get a correct feed suspended
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A host on the network can end leases and trust early (K4)
+# A host on the network can end leases and trust early
 
 - **Status:** partly fixed, and open for an agent's first session ever with a gateway
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A fourth suspension for volume counts as proof of a fault (K11)
+# A fourth suspension for volume counts as proof of a fault
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

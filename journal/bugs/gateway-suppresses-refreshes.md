@@ -1,4 +1,4 @@
-# A faulty gateway suppresses refreshes through a correct one (K8)
+# A faulty gateway suppresses refreshes through a correct one
 
 - **Status:** not reproduced
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A faulty gateway took over a session at a gateway behind NAT (K5)
+# A faulty gateway took over a session at a gateway behind NAT
 
 - **Status:** fixed
 - **Found by:** the threat model's author, by reading.

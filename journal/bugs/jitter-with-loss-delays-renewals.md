@@ -1,4 +1,4 @@
-# Jitter with loss makes renewals miss P5 (K13)
+# Jitter with loss makes renewals miss P5
 
 - **Status:** fixed
 - **Found by:** the project's own measurements.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** Agents follow the published gateways, and the old gateway can then stop (EK12).
+- **Promise:** Agents follow the published gateways, and the old gateway can then stop.
 - **Symptom:** `site set-gateways` accepts an IPv6 address, and the agent lists it in its status. Once the old gateway stops, the robot
   stays slowed with `gateway_unreachable`. By reading, `robot move` to a site with only IPv6 gateways fails in the same way.
 - **Cause:** If a token has only IPv4 addresses, `select_listen_address` in `crates/robot/agent-cli/src/lib.rs` writes

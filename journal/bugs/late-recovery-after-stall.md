@@ -1,4 +1,4 @@
-# A site recovers late from a stall (K15)
+# A site recovers late from a stall
 
 - **Status:** refuted for one site in virtual time. The original run cannot be repeated on one machine.
 - **Found by:** the project's own measurements, with 1,984 gateways ([stall at scale](../stall-at-scale.md)).

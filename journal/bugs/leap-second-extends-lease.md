@@ -1,4 +1,4 @@
-# A leap second extended a lease by 1 s (K2)
+# A leap second extended a lease by 1 s
 
 - **Status:** fixed
 - **Found by:** A review of the code against chrony's manual.

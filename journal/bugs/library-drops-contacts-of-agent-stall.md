@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
-  (OP31, `docs/exposure.md`).
+  (`docs/exposure.md`).
 - **Symptom:** An agent was paused for 2 s, in which its planner named a suspect ten times through the Python library. The robot was
   neither among the suspect's contacts nor in `uncovered_robots`.
 - **Cause:** `queue_check` in `crates/robot/agent/src/client/sensed_robots.rs` discards a check after 500 ms, even if it was never sent.

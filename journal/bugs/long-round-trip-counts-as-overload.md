@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** Every admitted robot stays trusted by its neighbours (B9).
+- **Promise:** Every admitted robot stays trusted by its neighbours.
 - **Symptom:** Four robots had a radio with a round trip of 300 ms, and no loss or capacity limit. They were slowed with `no_key_proof` for
   up to a quarter of the time. After 6 s of that, they were still slowed at 120 ms, for up to 6%. Before a3adc32b, none was.
 - **Cause:** `OverloadState` judged only by round trips, and needed one of at most 100 ms to end. Meanwhile a refresh waited up to 1.5 s for its

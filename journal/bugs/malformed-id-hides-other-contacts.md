@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
-  (OP31, `docs/exposure.md`).
+  (`docs/exposure.md`).
 - **Symptom:** A planner named the neighbours `suspect` and `amr 7` for 4 s. Its robot was neither among the suspect's contacts nor in
   `uncovered_robots`.
 - **Cause:** `encode_request` in `crates/robot/agent/src/client/sensed_robots.rs` replaces the whole check with an empty one. The agent

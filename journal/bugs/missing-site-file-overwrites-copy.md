@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** The agent remembers its new site (EK9), and `sites.toml` repairs itself from `sites.copy.toml` (`docs/agent.md`).
+- **Promise:** The agent remembers its new site, and `sites.toml` repairs itself from `sites.copy.toml` (`docs/agent.md`).
 - **Symptom:** A moved robot restarts without `sites.toml`, as after a file system repair, and cannot reach its former site. It stays
   slowed and asks only that site's gateways, although the copy was intact.
 - **Cause:** `SiteState::load` in `crates/robot/agent/src/site_state.rs` reads the copy after every error except `NotFound`. By reading,

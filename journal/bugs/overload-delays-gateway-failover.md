@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** Robots leave a silent gateway, and a slow one cannot make them wait (RA15).
+- **Promise:** Robots leave a silent gateway, and a slow one cannot make them wait.
 - **Symptom:** The radio's round trip was 300 ms for 6 to 8 s, and then one of two gateways was killed. Leases expired, and all four robots
   were slowed:
 

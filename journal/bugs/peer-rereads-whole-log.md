@@ -1,4 +1,4 @@
-# A faulty replica could read the log again and again (K7)
+# A faulty replica could read the log again and again
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

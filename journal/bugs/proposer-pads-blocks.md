@@ -1,4 +1,4 @@
-# A faulty proposer filled every disk with padding (K3)
+# A faulty proposer filled every disk with padding
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

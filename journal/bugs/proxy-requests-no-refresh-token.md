@@ -1,4 +1,4 @@
-# The shared console got no refresh token from some providers (K18)
+# The shared console got no refresh token from some providers
 
 - **Status:** fixed
 

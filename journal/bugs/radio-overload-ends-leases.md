@@ -1,4 +1,4 @@
-# An overloaded radio ends leases (K14, T2)
+# An overloaded radio ends leases
 
 - **Status:** partly fixed by [admission](../admission.md): up to 4% without a lease, against a target of 0.1, and over 80% of useful airtime. The rest describes 0.4.0.
 - **Found by:** the project's own measurements.

@@ -2,8 +2,8 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** Without a lease, the agent tries another source port, so a stale NAT entry does not strand it (RA19). Its reason
-  names the cause (RA6).
+- **Promise:** Without a lease, the agent tries another source port, so a stale NAT entry does not strand it. Its reason
+  names the cause.
 - **Symptom:** A robot with a neighbour was revoked. A firewall rule then dropped the datagrams from its present ports, and it was
   reinstated. After 35 s it still had no lease, and its reason was `no_grant`. Without the revocation it changed its port and recovered.
 - **Cause:** `get_motion_mode` in `crates/robot/robot/src/robot.rs` returns `NoGrant` while `is_lease_withdrawn` holds, even if no gateway

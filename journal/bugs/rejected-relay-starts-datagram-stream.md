@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, after [an earlier fix](discovery-ignores-listen-port.md), which caused it.
-- **Promise:** The agent's socket answers requests in order (RA24), and a failed request changes nothing.
+- **Promise:** The agent's socket answers requests in order, and a failed request changes nothing.
 - **Symptom:** After an `invalid_request` error for `relay_datagram`, a client read a `datagram` line as the response to `get_motion`.
 - **Cause:** `serve_connection` in `crates/robot/agent/src/daemon/server.rs` opens the relayed socket before `handle_request` validates the request.
 - **Runs:** 2 of 2, and 0 of 1 with `--control` (an unknown method).

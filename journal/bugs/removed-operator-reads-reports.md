@@ -1,4 +1,4 @@
-# A removed operator can still read robots' reports (W29)
+# A removed operator can still read robots' reports
 
 - **Status:** fixed for a gateway that reaches three replicas
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A robot stayed "normal" after its key was replaced (U12)
+# A robot stayed "normal" after its key was replaced
 
 - **Status:** fixed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** the console shows robots' modes (CO1), and `robot explain --contacts` lists their contacts (OP31). The only stated need
+- **Promise:** the console shows robots' modes, and `robot explain --contacts` lists their contacts. The only stated need
   of an uplink is inbound, from 0.5 Mbit/s, whatever the number of robots (DP17).
 - **Symptom:** with 0.5 Mbit/s from two gateways to the console, the modes of all 1,400 robots were unknown in 4 of 5 samples, and those
   of 1,000 in 1 of 5. At 1 Mbit/s, half or all of 2,667 were unknown in 3 of 5. With 10,000 robots and 0.5 Mbit/s,

@@ -1,4 +1,4 @@
-# A restarted gateway trusts a replaced replica's keys again (K8)
+# A restarted gateway trusts a replaced replica's keys again
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

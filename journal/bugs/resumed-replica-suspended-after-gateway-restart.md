@@ -1,4 +1,4 @@
-# A gateway suspends a correct replica that resumes (K11)
+# A gateway suspends a correct replica that resumes
 
 - **Status:** fixed
 - **Found by:** the project's own measurements.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** `robot approve` enrols the waiting robots that hold the token (B18). For a released ID, `robot waiting` advises "join with a new key".
+- **Promise:** `robot approve` enrols the waiting robots that hold the token. For a released ID, `robot waiting` advises "join with a new key".
 - **Symptom:** a robot was approved, retired and released. Its replacement joined with the same ID and token. `approve` enrolled nothing and
   exited with 3: "2 keys claim this ID". One of them is the retired key. The message gives the remedy, an approval of `ID=KEY_HASH`.
 - **Cause:** a gateway keeps a request for 10 minutes. `set_problems` in `crates/operator/client/src/join/approval.rs` counts the claims

@@ -1,4 +1,4 @@
-# The deadline of R8 started late behind a full window (K6)
+# The deadline of R8 started late behind a full window
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

@@ -2,8 +2,8 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** `--revoked-by` selects the robots that the revocation covers, a read reflects every acknowledged decision (AG9), and a robot
-  that stays revoked is listed (OP21).
+- **Promise:** `--revoked-by` selects the robots that the revocation covers, a read reflects every acknowledged decision, and a robot
+  that stays revoked is listed.
 - **Symptom:** one decision revokes two robots. It is the first robot's ninth revocation, and 200 more follow. `robot list --revoked-by` then prints
   only the second robot, and `robot retire --revoked-by` retires only that one. Both exit with 0, without a warning. If it is the eighth
   revocation, both robots are selected. The later entries can belong to other robots: with 1,900 robots under about 13 revocations each, a ninth one selected nothing.

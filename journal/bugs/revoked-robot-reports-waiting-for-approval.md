@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** A slowed robot gives the reason for its cause (RA6), and a start script may repeat `join` (EK7).
+- **Promise:** A slowed robot gives the reason for its cause, and a start script may repeat `join`.
 - **Symptom:** A revoked robot reboots, and its start script repeats `join` with an unexpired token. `join` and
   `qlease-agent status` then say "waiting for an operator to run `qlease robot approve`", and no longer that the robot may be revoked.
   `robot waiting` does not list it.

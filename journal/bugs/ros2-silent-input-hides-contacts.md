@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
 - **Promise:** `robot explain --contacts` lists each robot whose planner named the suspect, and says whose reports do not cover the period
-  (OP31, `docs/exposure.md`).
+  (`docs/exposure.md`).
 - **Symptom:** The adapter's input `front` named a suspect at 10 Hz for over 45 s, while its input `rear` was silent. The robot was neither
   among the suspect's contacts nor in `uncovered_robots`.
 - **Cause:** At any missing or invalid input, `SurroundingsChecker` in `integrations/ros2/qlease_ros2/surroundings.py` sends a check

@@ -1,4 +1,4 @@
-# A key rotation delays renewals on a thin uplink (K10)
+# A key rotation delays renewals on a thin uplink
 
 - **Status:** fixed
 - **Found by:** the project's own measurements, and by CI, where a renewal took 991 ms and one robot slowed.

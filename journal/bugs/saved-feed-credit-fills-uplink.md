@@ -1,4 +1,4 @@
-# A faulty replica saved feed credit and spent it at once (K7)
+# A faulty replica saved feed credit and spent it at once
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

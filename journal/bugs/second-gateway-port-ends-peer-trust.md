@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** Every admitted robot stays trusted by its neighbours (B9), also while [the gateways' addresses change](../../docs/add-robots.md#change-the-gateways).
+- **Promise:** Every admitted robot stays trusted by its neighbours, also while [the gateways' addresses change](../../docs/add-robots.md#change-the-gateways).
 - **Symptom:** A gateway's host forwards two ports to its `listen_address`. After `site set-gateways` from one to the other, all four robots
   were slowed with `no_key_proof`, for up to 22 s. With a gateway of 0.3.0, its own port and one forwarded port gave 25 s. Agents from before
   7b64c3d2 are not slowed.

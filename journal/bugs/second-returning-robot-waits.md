@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** An agent starts from a trust bundle of any epoch (RA22), and restarting a gateway is safe (LG7). `testing/links/check.py`
+- **Promise:** An agent starts from a trust bundle of any epoch, and restarting a gateway is safe. `testing/links/check.py`
   allows such an agent 5 s.
 - **Symptom:** A gateway restarts in epoch 2. A robot of epoch 1 gets its lease after 0.1 s, and one of epoch 0 that starts next after 10 s.
   In 0.3.0 both needed 0.1 s.

@@ -1,4 +1,4 @@
-# Servers were still growing at the end of the longest run (K20)
+# Servers were still growing at the end of the longest run
 
 - **Status:** refuted as a leak from time, decisions or connections. One small leak is fixed. Each key rotation costs memory by design.
 - **Found by:** the project's own measurements ([flat memory](../flat-memory.md)).

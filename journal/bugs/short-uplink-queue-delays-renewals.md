@@ -1,4 +1,4 @@
-# A short router queue makes renewals miss P5 (K9)
+# A short router queue makes renewals miss P5
 
 - **Status:** partly fixed: only for the default suite
 - **Found by:** the project's own measurements.

@@ -1,4 +1,4 @@
-# `QleaseRobotsSilent` missed a partial outage, and ended during a long one (K17)
+# `QleaseRobotsSilent` missed a partial outage, and ended during a long one
 
 - **Status:** fixed
 
@@ -11,7 +11,7 @@ the robots still silent.
 
 **Fix.** A recording rule stores the count of unreported robots from before the outage, and keeps it until the count returns. Unknown modes
 and missing counts do not end it. A tenth of a site within a minute now starts it too. Counts cannot tell a smaller loss from robots that
-are switched off, so that threshold remains. `keep_firing_for` is gone, and with it the need for Prometheus 2.42 (part of K18).
+are switched off, so that threshold remains. `keep_firing_for` is gone, and with it the need for Prometheus 2.42.
 
 **Cost.** A planned shutdown of many robots at once alerts until they return, unless it is silenced. A Prometheus that is down for over
 five minutes forgets the outage.

@@ -1,4 +1,4 @@
-# A slewed clock extended a lease (K2)
+# A slewed clock extended a lease
 
 - **Status:** fixed
 - **Found by:** A review of the code against chrony's manual.

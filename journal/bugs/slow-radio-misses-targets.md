@@ -1,4 +1,4 @@
-# A radio of 6 Mbit/s misses P5 with the default suite (K13, T2)
+# A radio of 6 Mbit/s misses P5 with the default suite
 
 - **Status:** fixed
 - **Found by:** the project's own measurements.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** One lagging or malicious replica does not delay renewals (B3).
+- **Promise:** One lagging or malicious replica does not delay renewals.
 - **Symptom:** a site of 10,000 robots has a fast uplink, but two replicas reach it with only 200 kbit/s. The uplink fails for 8 s, in which
   one decision changes the site. With 899ea167, leases returned 16.8 s after two of 14 outages, and otherwise after 0.6 s.
   Before that commit, they took at most 1.4 s in ten outages.

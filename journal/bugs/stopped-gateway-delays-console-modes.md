@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** The console shows robots' modes (CO1).
+- **Promise:** The console shows robots' modes.
 - **Symptom:** Two gateways shared a host name, and one was paused. The other had every report, but the console showed the modes as unknown
   in 7 of the next 8 polls. Before dd867bac it did so in none.
 - **Cause:** `call_all_addresses` returns only when every address of a name has answered or timed out. The console's timeout is now

@@ -1,4 +1,4 @@
-# A faulty replica delays an epoch change by 1 s (K7)
+# A faulty replica delays an epoch change by 1 s
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code, by reading.

@@ -1,4 +1,4 @@
-# A withholding gateway slows robots on a dense access point (K12, T2)
+# A withholding gateway slows robots on a dense access point
 
 - **Status:** fixed
 - **Found by:** the project's own measurements.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Found by:** a model that wrote none of the code.
-- **Promise:** robots return to normal speed by themselves once leases arrive (LG9).
+- **Promise:** robots return to normal speed by themselves once leases arrive.
 - **Symptom:** a gateway and four replicas restart, and robots start during the 20 s until the other three do. All robots then have leases, but
   stay at `zone_names_unavailable` for 16 s. If the robots start together with the last replicas, that takes 0.4 s.
 - **Cause:** a replica that has not recovered answers `GetZoneTable` with `Unavailable`. `follow_replica` in the gateway's `zone_names.rs` counts that
