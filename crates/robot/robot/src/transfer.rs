@@ -33,6 +33,8 @@ use crate::policy::{
 const BULK_RETRY_DELAY: Duration = Duration::from_millis(700);
 /// How long one gateway has for a bulk download before another's copy is downloaded too.
 const BULK_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(20);
+/// How long a [paced](Transfer::is_paced) transfer asks the primary gateway before it asks each in turn.
+const PACED_PRIMARY_DURATION: Duration = Duration::from_secs(4);
 
 /// How a gateway answered.
 #[derive(Debug)]
@@ -151,7 +153,11 @@ impl Transfer {
         let mut indexes = (start..start + count).map(|index| index % count);
         let denied = indexes.find(|&index| self.sources[index].gets_only_syncs());
         self.next_denied_gateway = denied.map_or(start, |index| index + 1);
-        self.forced_gateway = Some(denied.unwrap_or_else(|| channel.select_first_gateway(now)));
+        // A paced transfer sends no retries, so only its syncs can leave a gateway that serves nothing.
+        let is_overdue = self.is_paced(channel) && now >= self.started_at + PACED_PRIMARY_DURATION;
+        let next = (self.current_gateway.filter(|_| is_overdue)).map(|index| (index + 1) % count);
+        let gateway = next.or(denied);
+        self.forced_gateway = Some(gateway.unwrap_or_else(|| channel.select_first_gateway(now)));
         self.retry_at = now;
     }
 
@@ -446,5 +452,49 @@ pub(crate) fn has_fragment(message: &GatewayMessage) -> bool {
         GatewayMessage::Fragment(_) => true,
         GatewayMessage::Summary(summary) => !summary.last_fragment.is_empty(),
         GatewayMessage::Refusal(_) | GatewayMessage::Cookie(_) => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use qlease_core::SiteId;
+    use qlease_core::radio::LeaseQuery;
+    use qlease_core::session::RadioAdvice;
+    use qlease_fixtures::TestCluster;
+
+    use super::*;
+    use crate::RobotConfig;
+
+    #[test]
+    fn paced_transfer_leaves_a_primary_that_serves_nothing() {
+        let config = RobotConfig {
+            robot_id: "robot".parse().unwrap(),
+            site: SiteId::from_name("north"),
+            trust_bundle: TestCluster::new(1).bundle.into(),
+            gateways: [1, 2].map(|port| ([127, 0, 0, 1], port).into()).into(),
+            settings: Default::default(),
+        };
+        let mut channel = Channel::new(&config, [0; 32]);
+        let primary = channel.traffic.get_primary();
+        let advice = RadioAdvice {
+            shedding: Shedding::Proofs,
+            ..RadioAdvice::default()
+        };
+        (channel.traffic).record_advice(MonotonicTime::ZERO, primary, advice);
+        let query = Query::Lease(LeaseQuery {
+            robot: config.robot_id,
+            site_version: None,
+            expiry: Default::default(),
+            attestations: Default::default(),
+        });
+        let mut transfer = Transfer::new(MonotonicTime::ZERO, &channel, query);
+        let is_primary = [0, 2000, 4000, 6000, 8000].map(|time_ms| {
+            let now = MonotonicTime::from_millis(time_ms);
+            transfer.force_request(now, &channel);
+            let (gateway, _) = transfer.poll_request(now, &mut channel).unwrap();
+            channel.traffic.record_reply();
+            gateway == primary
+        });
+        assert_eq!(is_primary, [true, true, false, true, false]);
     }
 }
