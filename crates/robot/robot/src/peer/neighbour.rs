@@ -297,7 +297,8 @@ impl Neighbour {
     pub(super) fn retract_proofs(&mut self, gateway: usize) {
         self.mailboxes[gateway].proof_deadline = MonotonicTime::ZERO;
         let deadlines = self.mailboxes.iter().map(|mailbox| mailbox.proof_deadline);
-        self.proof_deadline = deadlines.max().unwrap_or_default();
+        // An earlier notice may have shortened the trust below that of every remaining proof (R12).
+        self.proof_deadline = self.proof_deadline.min(deadlines.max().unwrap_or_default());
     }
 
     pub(super) fn shorten_proofs(&mut self, loss: Duration) {

@@ -379,3 +379,17 @@ fn r12_pending_notice_of_a_backup_ends_trust_within_150_ms_unless_the_peer_answe
         assert_eq!(get_primary(&site) == primary, is_peer_reachable);
     }
 }
+
+#[test]
+fn r12_notice_of_a_third_gateway_does_not_end_the_demand_for_a_proof() {
+    let mut site = Site::with_trusted_pair(2);
+    let addresses = [1, 2, 3].map(|port| ([127, 0, 0, 1], port).into());
+    (site.robots[0].set_gateways(site.now.monotonic, &addresses)).unwrap();
+    let primary = site.robots[0].renewal.channel.traffic.get_primary();
+    site.filter = Box::new(|_| false);
+    site.deliver_pending_notice(1 - primary, 0);
+    site.advance_ms(160);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+    site.deliver_pending_notice(2, 0);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
