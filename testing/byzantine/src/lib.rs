@@ -1,4 +1,4 @@
-//! Byzantine replica behaviours, shared by the fault runner and the deterministic simulation.
+//! Byzantine replicas and gateways, shared by the fault runner and the deterministic simulation.
 //!
 //! The replica's core always runs the correct protocol. A driver passes each message of the core
 //! through this crate, which rewrites it and signs the result with the replica's real keys. The
@@ -9,6 +9,7 @@ mod behaviour;
 mod client;
 mod consensus;
 mod feed;
+pub mod gateway;
 mod peer;
 mod recent_items;
 mod signer;

@@ -5,6 +5,7 @@ mod validate;
 
 use anyhow::{Context, anyhow};
 use qlease_byzantine::Behaviour;
+use qlease_byzantine::gateway::GatewayBehaviour;
 use qlease_sim::World;
 use qlease_sim::scenario::{Fault, FaultKind, GatewaySelector, RobotSelector};
 use serde::Deserialize;
@@ -135,46 +136,6 @@ pub(crate) struct ByzantineGateways {
     pub(crate) behaviours: Vec<GatewayBehaviour>,
     #[serde(default = "get_constant::<DEFAULT_DELAY_MS>")]
     pub(crate) delay_ms: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, strum::IntoStaticStr)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub(crate) enum GatewayBehaviour {
-    /// Delays replies by `delay_ms`.
-    DelayReplies,
-    /// Sends earlier replies under the new request ID.
-    ReplayReplies,
-    /// Damages replies.
-    MalformReplies,
-    /// Drops the first fragment of each object.
-    WithholdFragments,
-    /// Serves leases, but no grants and no delivery with an item from a fixed quarter of the peers.
-    WithholdRelayed,
-    /// Refuses with a random reason, or demands a new cookie.
-    FalseRefusals,
-    /// Claims a later expiry and later chain indexes than the replicas gave.
-    FalseExpiry,
-    /// Sends false removal notices about a robot and its peers five times a second.
-    FalseNotices,
-    /// Puts random echoes into deliveries.
-    FalseEchoes,
-    /// Delays deliveries, with echoes that hide the delay.
-    DelayDeliveries,
-    /// Drops only the items from a fixed quarter of the peers.
-    WithholdPairs,
-    /// Sends no removal notice.
-    WithholdNotices,
-    /// Forwards no sync to the other gateways.
-    WithholdForwarding,
-    /// Also forwards earlier and damaged syncs to the other gateways.
-    FalseForwarding,
-    /// Puts a random shift and a random outage into each reply.
-    FalseSchedules,
-    /// Replaces the introductions in each reply by random ones.
-    FalseIntroductions,
-    /// Replaces the poses and the clock echoes of delivered proofs by those of other proofs.
-    FalsePoses,
 }
 
 #[derive(Clone, Debug, Deserialize)]

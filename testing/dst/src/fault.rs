@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{Behaviour, Conditions, Node};
+use qlease_byzantine::gateway::GatewayBehaviour;
+
+use crate::{Behaviour, Conditions, Node, RobotFeatures};
 
 /// A fault, or the end of one. A fault that does not apply to its node has no effect.
 #[derive(Clone, Debug)]
@@ -30,6 +32,19 @@ pub enum Fault {
     FloodDecisions(u64),
     /// Changes what the Byzantine replicas do.
     SetBehaviour(Behaviour),
+    /// Changes what a gateway does to its robots.
+    SetGatewayBehaviours {
+        /// The index of the gateway.
+        gateway: u8,
+        /// Empty for a gateway that follows the protocol.
+        behaviours: Vec<GatewayBehaviour>,
+        /// How long the delaying behaviours hold a reply.
+        reply_delay: Duration,
+    },
+    /// Changes how long each datagram of a robot occupies the radio channel that all robots share.
+    SetAirtime(Duration),
+    /// Restarts the robot with this index with other features.
+    SetRobotFeatures(u8, RobotFeatures),
     /// Steps the wall clock to this many milliseconds from true time.
     SetClockOffset(Node, i64),
     /// Cuts a replica's power during its next disk write. It reboots at once.

@@ -30,6 +30,7 @@ pub use node::Node;
 pub use process::disk::Disk;
 pub use process::operator::Operation;
 pub use process::replica::ReplicaProcess;
+pub use process::robot::RobotFeatures;
 pub use random_run::run_seed;
 pub use recording::Recording;
 pub use replica_cluster::{ALL, PeerFilter, ReplicaCluster, ReplicaOutput};

@@ -9,6 +9,9 @@ use qlease_dst::{RunReport, run_moves, run_seed};
 use rayon::prelude::*;
 use tracing::Level;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs seeded simulations of a whole qlease cluster. `RAYON_NUM_THREADS` limits the threads.
 #[derive(Parser)]
 #[command(name = "qlease-dst")]
@@ -80,6 +83,8 @@ fn print_totals(reports: &[RunReport]) {
     print_sum("move_count", |report| report.move_count);
     print_sum("epoch_change_count", |report| report.epoch_change_count);
     print_sum("suspension_count", |report| report.suspension_count);
+    print_sum("gateway_lie_count", |report| report.gateway_lie_count);
+    print_sum("radio_overload_count", |report| report.radio_overload_count);
     print_sum("lease_count", |report| report.lease_count);
     print_maximum("trust_after_ack_max_ms", |report| {
         report.trust_after_ack_max_ms

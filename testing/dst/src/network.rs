@@ -15,6 +15,9 @@ use crate::process::{Input, Peer};
 /// A duplicate arrives up to this much later, so it also acts as a replay of an expired lease.
 const REPLAY_DELAY_MAX_MS: u64 = 6000;
 
+/// The radio channel drops a datagram that would wait longer than this.
+const RADIO_QUEUE_DELAY_MAX: Duration = Duration::from_millis(600);
+
 /// The quality of all links.
 #[derive(Clone, Copy, Debug)]
 pub struct Conditions {
@@ -79,6 +82,10 @@ pub(crate) struct Network {
     pub(crate) access_links: BTreeMap<Node, AccessLink>,
     pub(crate) conditions: Conditions,
     pub(crate) delay_min_ms: u64,
+    /// How long each datagram from or to a robot occupies the radio channel.
+    pub(crate) airtime: Duration,
+    /// When the radio channel has sent its last datagram.
+    radio_idle_time: WallTime,
     pub(crate) partition: BTreeSet<Node>,
     /// Holds both directions of each cut link.
     pub(crate) cut_links: BTreeSet<(Node, Node)>,
@@ -97,6 +104,8 @@ impl Network {
             access_links: BTreeMap::new(),
             conditions: Conditions::default(),
             delay_min_ms: 1,
+            airtime: Duration::ZERO,
+            radio_idle_time: WallTime::ZERO,
             partition: BTreeSet::new(),
             cut_links: BTreeSet::new(),
             tampering_end_time: WallTime::ZERO,
@@ -153,13 +162,23 @@ impl Network {
 
     pub(crate) fn send_datagram(
         &mut self,
-        now: WallTime,
+        mut now: WallTime,
         sender: Node,
         receiver: Node,
         datagram: Bytes,
     ) {
         if !self.is_reachable(sender, receiver) {
             return;
+        }
+        if matches!(
+            (sender, receiver),
+            (Node::Robot(_), _) | (_, Node::Robot(_))
+        ) {
+            if self.radio_idle_time > now + RADIO_QUEUE_DELAY_MAX {
+                return;
+            }
+            now = now.max(self.radio_idle_time) + self.airtime;
+            self.radio_idle_time = now;
         }
         let mut copies = Vec::new();
         if self.rng.random_bool(self.conditions.tampering_probability) {

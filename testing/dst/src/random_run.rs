@@ -6,13 +6,17 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use qlease_byzantine::gateway::GatewayBehaviour;
 use qlease_checker::Action;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use strum::VariantArray;
 
 use crate::node::{GATEWAY_COUNT, REPLICA_COUNT, ROBOT_COUNT, ZONE_COUNT};
-use crate::{Behaviour, Conditions, Fault, Node, Operation, RunReport, Setup, Simulation};
+use crate::{
+    Behaviour, Conditions, Fault, Node, Operation, RobotFeatures, RunReport, Setup, Simulation,
+};
 
 /// Each step submits at most one decision, and a pruning or a replay, and injects at most one kind of fault.
 const SAFETY_STEP_COUNT: usize = 30;
@@ -20,7 +24,7 @@ const HOUR_MS: i64 = 3_600_000;
 
 pub(crate) type FaultKind = fn(&mut Generator) -> Vec<Fault>;
 
-const FAULT_KINDS: [FaultKind; 10] = [
+const FAULT_KINDS: [FaultKind; 12] = [
     Generator::sample_crash,
     Generator::sample_total_restart,
     Generator::sample_pause,
@@ -28,6 +32,8 @@ const FAULT_KINDS: [FaultKind; 10] = [
     Generator::sample_hidden_commits,
     Generator::sample_conditions,
     Generator::sample_behaviour,
+    Generator::sample_gateway_behaviours,
+    Generator::sample_airtime,
     Generator::sample_clock_step,
     Generator::sample_power_loss,
     Generator::sample_disk_loss,
@@ -42,6 +48,8 @@ pub fn run_seed(seed: u64) -> Result<RunReport> {
     let pruning_probability = generator.choose_item(&[0.0, 0.3]);
 
     let mut faults = generator.sample_behaviour();
+    faults.extend(generator.sample_robot_features());
+    faults.extend(generator.sample_gateway_behaviours());
     for _ in 0..SAFETY_STEP_COUNT {
         faults
             .drain(..)
@@ -239,6 +247,37 @@ impl Generator {
                 ])
             }),
         })]
+    }
+
+    fn sample_gateway_behaviours(&mut self) -> Vec<Fault> {
+        let behaviour_count = self.choose_item(&[0, 1, 1, 2, 4]);
+        vec![Fault::SetGatewayBehaviours {
+            gateway: self.rng.random_range(0..GATEWAY_COUNT),
+            behaviours: (0..behaviour_count)
+                .map(|_| self.choose_item(GatewayBehaviour::VARIANTS))
+                .collect(),
+            reply_delay: self.sample_duration(4000) / self.choose_item(&[1, 10]),
+        }]
+    }
+
+    /// The fleet sends 10 to 100 datagrams a second, so these airtimes range from idle to overloaded.
+    fn sample_airtime(&mut self) -> Vec<Fault> {
+        vec![Fault::SetAirtime(Duration::from_millis(
+            self.choose_item(&[0, 10, 30, 80]),
+        ))]
+    }
+
+    fn sample_robot_features(&mut self) -> Vec<Fault> {
+        let pose_probability = self.choose_item(&[0.0, 0.0, 0.8]);
+        (0..ROBOT_COUNT)
+            .map(|robot| {
+                let features = RobotFeatures {
+                    has_grant_table: self.rng.random_bool(0.7),
+                    has_pose: self.rng.random_bool(pose_probability),
+                };
+                Fault::SetRobotFeatures(robot, features)
+            })
+            .collect()
     }
 
     /// A robot's clock may have any offset. A replica's is stepped further than R7 tolerates, since

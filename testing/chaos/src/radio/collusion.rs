@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_byzantine::RecentItems;
+use qlease_byzantine::gateway::{SessionKeys, decode_sync};
 use qlease_core::radio::Membership;
 use qlease_core::session::{
     DeliveredProof, Delivery, DeliveryItem, PeerName, ProofStamp, SyncItem,
@@ -18,8 +19,8 @@ use qlease_core::{Lease, RobotId, WallTime, ZoneId};
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
+use super::create_session_keys;
 use super::forgery::rewrite_holder;
-use super::session_keys::{SessionKeys, decode_sync};
 use crate::evidence::FaultEvidence;
 use crate::scenario::{CompromisedRobots, RobotBehaviour};
 
@@ -62,7 +63,7 @@ impl Collusion {
             period,
             evidence,
             zone_count: world.get_scenario().sites[world.find_site(robot)].zone_count,
-            sessions: SessionKeys::new(world, robot),
+            sessions: create_session_keys(world, robot),
             own_memberships: compromised
                 .map(|robot| (world.get_robot_id(robot), RecentItems::default()))
                 .collect(),

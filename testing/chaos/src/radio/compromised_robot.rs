@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use qlease_byzantine::RecentItems;
+use qlease_byzantine::gateway::SessionKeys;
 use qlease_core::radio::{GatewayMessage, RefusalReason};
 use qlease_core::session::{DeliveryItem, decode_unverified_request};
 use qlease_core::{ClockReading, Lease, MonotonicTime, RobotId, WallTime};
@@ -14,8 +15,8 @@ use qlease_fixtures::mutate_bytes;
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
+use super::create_session_keys;
 use super::forgery::recombine_leases;
-use super::session_keys::SessionKeys;
 use crate::evidence::FaultEvidence;
 use crate::scenario::RobotBehaviour;
 
@@ -50,7 +51,7 @@ impl CompromisedRobot {
             period,
             evidence,
             robot_id: world.get_robot_id(robot),
-            sessions: SessionKeys::new(world, robot),
+            sessions: create_session_keys(world, robot),
             own_leases: RecentItems::default(),
             newest_lease: None,
             next_collection_at: RunTime::ZERO,

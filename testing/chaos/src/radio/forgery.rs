@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use qlease_core::{Certificate, ChainExtension, Grant, Lease, ReplicaId};
+use qlease_core::{Certificate, Grant, Lease};
 
 /// Returns leases made from the genuine parts of `older` and `newest`. None of them is valid.
 pub(super) fn recombine_leases(older: &Lease, newest: &Lease) -> Vec<Lease> {
@@ -47,12 +47,5 @@ pub(super) fn rewrite_holder(stolen_grant: &mut Grant, own_grant: &Grant) {
     }
     if rand::random() {
         stolen_grant.key_hash = own_grant.key_hash;
-    }
-}
-
-/// Claims later indexes for genuine chain values.
-pub(super) fn advance_chain_indexes(links: &mut [(ReplicaId, ChainExtension)]) {
-    for (_, link) in links {
-        link.index = link.index.saturating_add(20);
     }
 }

@@ -1,23 +1,18 @@
 //! Faults that act on datagrams at a robot's radio.
-//!
-//! A gateway holds only session keys, so to its robots a Byzantine gateway is the same as a correct one whose
-//! datagrams are altered on arrival.
 
-mod byzantine_forwarding;
 mod byzantine_gateway;
-mod byzantine_mailbox;
 mod collusion;
 mod compromised_robot;
 mod flood;
 mod forgery;
-mod session_keys;
 
 use std::net::SocketAddr;
 
+use qlease_byzantine::gateway::SessionKeys;
 use qlease_robot::Robot;
 use qlease_sim::{HookActions, RobotHook, RobotIndex, RunTime, World};
 
-use self::byzantine_gateway::ByzantineGateway;
+use self::byzantine_gateway::ByzantineGatewayHook;
 use self::collusion::{COLLUSION_BEHAVIOURS, Collusion};
 pub(crate) use self::compromised_robot::ACCEPTED_FORGERY_KEY;
 use self::compromised_robot::CompromisedRobot;
@@ -86,7 +81,7 @@ pub(crate) fn create_hook(
                         .iter()
                         .any(|selector| selector.matches_gateway(&scenario.sites[site].name, index))
                     {
-                        hooks.push(Box::new(ByzantineGateway::new(
+                        hooks.push(Box::new(ByzantineGatewayHook::new(
                             world,
                             (address, gateways),
                             robot,
@@ -101,6 +96,11 @@ pub(crate) fn create_hook(
         }
     }
     (!hooks.is_empty()).then(|| Box::new(HookChain(hooks)) as Box<dyn RobotHook>)
+}
+
+fn create_session_keys(world: &World, robot: RobotIndex) -> SessionKeys {
+    let initial_table = world.get_initial_table(world.find_site(robot));
+    SessionKeys::new(world.derive_robot_key(robot), initial_table.clone())
 }
 
 /// Passes a datagram through each hook until one drops it.

@@ -4,7 +4,8 @@ use std::any::Any;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use qlease_core::ReplicaId;
+use qlease_byzantine::gateway::GatewayFault;
+use qlease_core::{MonotonicTime, ReplicaId};
 use rand::RngExt;
 
 use super::Simulation;
@@ -45,6 +46,30 @@ impl Simulation {
                 self.run_step(Node::Operator, Input::Timeout)?;
             }
             Fault::SetBehaviour(behaviour) => self.adversary.behaviour = behaviour,
+            Fault::SetGatewayBehaviours {
+                gateway,
+                behaviours,
+                reply_delay,
+            } => {
+                let end_time = if behaviours.is_empty() {
+                    MonotonicTime::ZERO
+                } else {
+                    MonotonicTime::MAX
+                };
+                let fault = GatewayFault {
+                    behaviours,
+                    reply_delay,
+                    period: MonotonicTime::ZERO..end_time,
+                };
+                for robot in &mut self.robots {
+                    robot.set_gateway_fault(gateway, fault.clone());
+                }
+            }
+            Fault::SetAirtime(airtime) => self.event_loop.network.airtime = airtime,
+            Fault::SetRobotFeatures(robot, features) => {
+                self.robots[usize::from(robot)].features = features;
+                self.restart_node(Node::Robot(robot))?;
+            }
             Fault::SetClockOffset(node, offset_ms) => {
                 self.event_loop.get_machine(node).clock_offset_ms = offset_ms
             }

@@ -10,7 +10,7 @@ use qlease_registry::{RobotRecord, RobotStatus};
 use rand::RngExt;
 
 use super::{Simulation, VERIFICATION_TIME};
-use crate::node::{ROBOT_COUNT, to_site_index};
+use crate::node::{GATEWAY_COUNT, ROBOT_COUNT, to_site_index};
 use crate::{Behaviour, Conditions, Fault, Node, Operation};
 
 /// The limit on each stage of recovery, in virtual time.
@@ -36,6 +36,10 @@ pub struct RunReport {
     pub epoch_change_count: u64,
     /// The feed connections that gateways closed for exceeding a budget.
     pub suspension_count: u64,
+    /// The times that a behaviour of a Byzantine gateway had an effect.
+    pub gateway_lie_count: u64,
+    /// The times that a robot began to treat its radio as overloaded.
+    pub radio_overload_count: u64,
     /// The leases that robots accepted.
     pub lease_count: u64,
     /// The longest validity of a trusting verdict after its target's revocation was acknowledged.
@@ -91,7 +95,7 @@ impl Simulation {
         self.robots[usize::from(robot)].is_moving_normally(clocks.monotonic)
     }
 
-    /// Repairs every fault except the Byzantine replicas, requires recovery, and checks P1 to P4.
+    /// Repairs every fault except the Byzantine replicas and gateway 0, requires recovery, and checks P1 to P4.
     pub fn finish(mut self) -> Result<RunReport> {
         let liveness = self.run_liveness_phase();
         let mut history = History {
@@ -134,6 +138,16 @@ impl Simulation {
             move_count: 0,
             epoch_change_count: self.operator.bundle.epoch.0.into(),
             suspension_count: self.suspension_count,
+            gateway_lie_count: self
+                .robots
+                .iter()
+                .map(|robot| robot.gateway_lie_count)
+                .sum(),
+            radio_overload_count: self
+                .robots
+                .iter()
+                .map(|robot| robot.radio_overload_count)
+                .sum(),
             lease_count: history.lease_count,
             trust_after_ack_max_ms: summary.verdict_validity_after_ack_max_ms,
             assembled_expiry_after_ack_max_ms: summary.assembled_expiry_after_ack_max_ms,
@@ -141,11 +155,19 @@ impl Simulation {
         })
     }
 
-    /// Repairs every fault except the Byzantine replicas.
+    /// Repairs every fault except the Byzantine replicas and gateway 0, whose site has a second gateway.
     pub(crate) fn repair_faults(&mut self) -> Result<()> {
         self.inject_fault(Fault::HealNetwork)?;
         self.inject_fault(Fault::SetVerificationTime(VERIFICATION_TIME))?;
         self.inject_fault(Fault::SetConditions(Conditions::default()))?;
+        self.inject_fault(Fault::SetAirtime(Duration::ZERO))?;
+        for gateway in 1..GATEWAY_COUNT {
+            self.inject_fault(Fault::SetGatewayBehaviours {
+                gateway,
+                behaviours: Vec::new(),
+                reply_delay: Duration::ZERO,
+            })?;
+        }
         for node in Vec::from_iter(self.event_loop.machines.keys().copied()) {
             let machine = self.event_loop.get_machine(node);
             if machine.clock_offset_ms.abs() > node.get_clock_tolerance_ms() {

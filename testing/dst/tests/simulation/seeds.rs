@@ -4,13 +4,17 @@ use qlease_dst::{run_moves, run_seed};
 
 #[test]
 fn random_faults_break_no_promise() {
-    let mut revocation_count = 0;
+    let (mut revocation_count, mut gateway_lie_count, mut radio_overload_count) = (0, 0, 0);
     for seed in 0..6 {
         let report = run_seed(seed).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
         assert!(report.lease_count > 0, "seed {seed} issued no lease");
         revocation_count += report.revocation_count;
+        gateway_lie_count += report.gateway_lie_count;
+        radio_overload_count += report.radio_overload_count;
     }
     assert!(revocation_count > 6);
+    assert!(gateway_lie_count > 0, "no gateway lied");
+    assert!(radio_overload_count > 0, "no robot shed traffic");
 }
 
 #[test]

@@ -9,9 +9,9 @@ use qlease_core::session::{
 };
 use qlease_core::{GrantIndex, GrantTable, RobotId};
 use qlease_robot::RobotKey;
-use qlease_sim::{RobotIndex, World};
 
-pub(super) struct SessionKeys {
+/// Decodes and encodes the deliveries of one robot.
+pub struct SessionKeys {
     robot_key: RobotKey,
     keys: BTreeMap<SocketAddr, SessionKey>,
     /// The holders of the grants that the robot has been sent.
@@ -21,21 +21,18 @@ pub(super) struct SessionKeys {
 }
 
 impl SessionKeys {
-    pub(super) fn new(world: &World, robot: RobotIndex) -> Self {
+    /// `initial_table` has the grants that the robot knows without being sent them.
+    pub fn new(robot_key: RobotKey, initial_table: GrantTable) -> Self {
         Self {
-            robot_key: world.derive_robot_key(robot),
-            initial_table: world.get_initial_table(world.find_site(robot)).clone(),
+            robot_key,
+            initial_table,
             keys: BTreeMap::new(),
             robots: BTreeMap::new(),
         }
     }
 
     /// Learns the key in `datagram` if it is a welcome, and decodes it if it is a delivery.
-    pub(super) fn read_inbound(
-        &mut self,
-        gateway: SocketAddr,
-        datagram: &[u8],
-    ) -> Option<Delivery> {
+    pub fn read_inbound(&mut self, gateway: SocketAddr, datagram: &[u8]) -> Option<Delivery> {
         if let Ok(SessionReply::Delivery(delivery)) = decode_unverified_reply(datagram) {
             for item in &delivery.items {
                 if let DeliveryItem::Grant(membership) = item {
@@ -52,7 +49,8 @@ impl SessionKeys {
         None
     }
 
-    pub(super) fn find_robot<'a>(&'a self, name: &'a PeerName) -> Option<&'a RobotId> {
+    /// Finds the robot that `name` stands for.
+    pub fn find_robot<'a>(&'a self, name: &'a PeerName) -> Option<&'a RobotId> {
         match name {
             PeerName::Index(index) => self
                 .robots
@@ -70,12 +68,13 @@ impl SessionKeys {
         }
     }
 
-    pub(super) fn get_key(&self, gateway: SocketAddr) -> Option<&SessionKey> {
+    /// Returns the key of the last session with `gateway`.
+    pub fn get_key(&self, gateway: SocketAddr) -> Option<&SessionKey> {
         self.keys.get(&gateway)
     }
 
     /// Returns `gateway` with each datagram in which it would send `delivery`.
-    pub(super) fn encode_delivery(
+    pub fn encode_delivery(
         &self,
         gateway: SocketAddr,
         delivery: Delivery,
@@ -97,7 +96,8 @@ impl SessionKeys {
     }
 }
 
-pub(super) fn decode_sync(datagram: &[u8]) -> Option<Sync> {
+/// Decodes `datagram` if it is a sync, without verifying its MAC.
+pub fn decode_sync(datagram: &[u8]) -> Option<Sync> {
     match decode_unverified_request(datagram) {
         Ok((_, SessionRequest::Sync(sync))) => Some(sync),
         _ => None,

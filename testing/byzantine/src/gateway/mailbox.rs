@@ -5,12 +5,11 @@ use std::time::Duration;
 use qlease_core::session::{
     Delivery, DeliveryItem, QueueDelay, RadioAdvice, RelayTimestamp, Schedule, Shedding,
 };
-use qlease_core::{Digest, GrantIndex, RobotId, SiteVersion};
+use qlease_core::{ChainExtension, Digest, GrantIndex, ReplicaId, RobotId, SiteVersion};
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::session_keys::SessionKeys;
-use crate::scenario::GatewayBehaviour;
+use super::{GatewayBehaviour, SessionKeys};
 
 /// Withholding affects one pair of robots in this many, so that the gateway mostly works.
 const WITHHELD_PAIR_DIVISOR: u8 = 4;
@@ -55,7 +54,7 @@ pub(super) fn alter_delivery(
         GatewayBehaviour::FalseExpiry => {
             for item in items {
                 if let DeliveryItem::ChainValues { links, .. } = item {
-                    super::forgery::advance_chain_indexes(links);
+                    advance_chain_indexes(links);
                 }
             }
         }
@@ -113,6 +112,7 @@ fn is_lease_answer(item: &DeliveryItem) -> bool {
 pub(super) fn create_false_notices(
     robots: impl Iterator<Item = RobotId>,
     version: SiteVersion,
+    is_pending: bool,
     rng: &mut StdRng,
 ) -> Delivery {
     let site_version =
@@ -123,8 +123,15 @@ pub(super) fn create_false_notices(
             .map(|peer| DeliveryItem::Removed {
                 peer,
                 site_version,
-                is_pending: false,
+                is_pending,
             })
             .collect(),
+    }
+}
+
+/// Claims later indexes for genuine chain values.
+pub(super) fn advance_chain_indexes(links: &mut [(ReplicaId, ChainExtension)]) {
+    for (_, link) in links {
+        link.index = link.index.saturating_add(20);
     }
 }

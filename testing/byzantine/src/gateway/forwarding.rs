@@ -7,11 +7,10 @@ use qlease_core::session::{
     ForwardingBuffer, SessionKey, SessionRequest, decode_unverified_request, find_forwarded_bytes,
 };
 use qlease_fixtures::mutate_bytes;
-use qlease_sim::HookActions;
 use rand::RngExt;
 use rand::rngs::StdRng;
 
-use super::session_keys::decode_sync;
+use super::{GatewayOutput, decode_sync};
 
 /// The most earlier proof sets that are kept for replay: several lifetimes of a proof.
 const RECORDED_SET_COUNT_MAX: usize = 32;
@@ -43,7 +42,7 @@ impl FalseForwarder {
         &mut self,
         datagram: &[u8],
         rng: &mut StdRng,
-        actions: &mut HookActions,
+        output: &mut GatewayOutput,
     ) -> bool {
         let Some(tagged) = decode_sync(datagram).and_then(|sync| sync.proofs) else {
             return false;
@@ -62,7 +61,7 @@ impl FalseForwarder {
                 .other_gateways
                 .iter()
                 .map(|&gateway| (gateway, datagram.to_vec()));
-            actions.sends.extend(sends);
+            output.sends.extend(sends);
         }
         true
     }
