@@ -1,9 +1,19 @@
 //! Fuzz targets. `tests/properties.rs` runs each on seeded mutations of its samples, and `testing/fuzz/libfuzzer/run`
 //! runs each under libFuzzer.
 
+mod agent;
 mod archive;
 mod console;
+#[allow(dead_code, reason = "the gateway uses the rest")]
+#[path = "../../../crates/server/gateway/src/contact_history.rs"]
+mod contact_history;
+#[allow(dead_code, reason = "the gateway uses the rest")]
+#[path = "../../../crates/server/gateway/src/contact_query.rs"]
+mod contact_query;
+#[allow(dead_code, reason = "the gateway uses the rest")]
+mod contacts;
 mod cores;
+mod holder;
 mod join;
 mod ledger;
 #[allow(
@@ -14,8 +24,11 @@ mod ledger;
 #[path = "../../../crates/server/replica/src/link.rs"]
 mod link;
 mod proposal;
+#[allow(dead_code, unreachable_pub, reason = "the proxy uses the rest")]
+mod proxy;
 mod registry;
 mod segment;
+mod site_map;
 mod text;
 mod transfer;
 mod vehicle;
@@ -36,7 +49,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: [Target; 16] = [
+pub const TARGETS: [Target; 21] = [
     Target {
         name: "datagrams",
         check_input: wire::check_datagram,
@@ -66,6 +79,31 @@ pub const TARGETS: [Target; 16] = [
         name: "vehicle",
         check_input: vehicle::check_message,
         create_samples: vehicle::create_samples,
+    },
+    Target {
+        name: "proxy",
+        check_input: proxy::check_input,
+        create_samples: proxy::create_samples,
+    },
+    Target {
+        name: "agent",
+        check_input: agent::check_lines,
+        create_samples: agent::create_samples,
+    },
+    Target {
+        name: "holder",
+        check_input: holder::check_evidence,
+        create_samples: holder::create_samples,
+    },
+    Target {
+        name: "site-map",
+        check_input: site_map::check_input,
+        create_samples: site_map::create_samples,
+    },
+    Target {
+        name: "contacts",
+        check_input: contacts::check_file,
+        create_samples: contacts::create_samples,
     },
     Target {
         name: "console",

@@ -4,13 +4,16 @@
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
-use qlease_client::inventory::parse_inventory;
+use qlease_client::inventory::{
+    DateOptions, DateOrder, find_time_zone, parse_dated_inventory, parse_inventory,
+};
 use qlease_client::{ChangePlan, Selector, parse_labels};
-use qlease_config::{FleetConfig, GatewayConfig, HostAddress, ReplicaConfig};
+use qlease_config::{CellName, FleetConfig, GatewayConfig, HostAddress, ReplicaConfig};
 use qlease_core::{Digest, PublicKey, RobotId, SignatureSuite, Timing, TrustBundle};
 use qlease_dst::Setup;
 use qlease_registry::{Genesis, Labels, Registry};
 use qlease_sim::Scenario;
+use qlease_vehicle::VehicleTypes;
 use serde::de::DeserializeOwned;
 
 const SCENARIO: &str = r#"
@@ -27,8 +30,21 @@ rate_per_minute = 50
 bursts = [{ at_s = 5.0, duration_s = 5.0, count = 5, site = "north" }]
 "#;
 
+const FLEET_CONFIG: &str = r#"
+key_file = "operator.key"
+
+[cells.north]
+replica_addresses = ["127.0.0.1:1", "[::1]:2"]
+trust_bundle_file = "north.toml"
+gateways = { north = ["127.0.0.1:3"] }
+"#;
+
 pub(crate) fn check_text(input: &[u8]) -> bool {
-    let is_csv = parse_inventory(input).is_ok();
+    let options = DateOptions {
+        order: Some(DateOrder::MonthDayYear),
+        time_zone: find_time_zone("America/New_York").ok(),
+    };
+    let is_csv = parse_inventory(input).is_ok() | parse_dated_inventory(input, &options).is_ok();
     let Ok(text) = str::from_utf8(input) else {
         return is_csv;
     };
@@ -44,14 +60,15 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
         | check_round_trip::<Labels>(text)
         | check_round_trip::<qlease_client::audit_feed::AuditCursor>(text)
         | text.parse::<qlease_client::PastTime>().is_ok()
-        | serde_json::from_str::<qlease_agent::protocol::Request>(text).is_ok()
-        | serde_json::from_str::<qlease_agent::protocol::Response>(text).is_ok()
+        | check_round_trip::<CellName>(text)
+        | text.parse::<DateOrder>().is_ok()
         | text.parse::<qlease_client::EndTime>().is_ok()
         | text.parse::<Scenario>().is_ok()
         | parse_toml::<ReplicaConfig>(text).is_some()
         | parse_toml::<GatewayConfig>(text).is_some()
         | parse_toml::<FleetConfig>(text).is_some()
         | parse_toml::<qlease_agent::AgentConfig>(text).is_some()
+        | parse_toml::<VehicleTypes>(text).is_some_and(|types| types.validate().is_ok())
         | parse_toml::<Timing>(text).is_some_and(|timing| timing.validate().is_ok())
         | parse_toml::<TrustBundle>(text).is_some_and(|bundle| bundle.validate().is_ok())
         | parse_toml::<Genesis>(text).is_some_and(|genesis| Registry::create(&genesis).is_ok())
@@ -61,6 +78,8 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
     let genesis = Setup::create_genesis();
     let samples = [
         SCENARIO,
+        FLEET_CONFIG,
+        "[acme]\nposition_sigma_m = 0.05\ncentre_offset_m = [0.1, 0]\nmap_ids = { a = \"floor-1\" }\n",
         &format!(
             "id,site,zones,key_hash\r\nrobot-1,north,\"dock;lift\",{}\r\n",
             Digest::ZERO

@@ -12,7 +12,7 @@ use qlease_core::exposure::{
 use qlease_core::feed::datagram::FeedDatagram;
 use qlease_core::feed::{FeedMessage, FeedRequest};
 use qlease_core::radio::{GatewayMessage, LeaseUpdate, RobotMessage};
-use qlease_core::session::{Delivery, HandshakeReply, Hello, Sync, TaggedProofSet};
+use qlease_core::session::{Delivery, Forwarding, HandshakeReply, Hello, Sync, TaggedProofSet};
 use qlease_core::status::{
     LimitedTimeBatch, LimitedTimeTotals, SiteStatusRequest, SiteStatusResponse,
 };
@@ -52,6 +52,7 @@ pub(crate) fn check_datagram(input: &[u8]) -> bool {
         | check_round_trip::<Delivery>(input)
         | check_round_trip::<Admission>(input)
         | check_round_trip::<LimitedTimeBatch>(input)
+        | check_forwarding(input)
 }
 
 pub(crate) fn check_frame(input: &[u8]) -> bool {
@@ -140,6 +141,16 @@ pub(crate) fn check_round_trip<T: BorshDeserialize + BorshSerialize>(input: &[u8
         type_name::<T>()
     );
     true
+}
+
+fn check_forwarding(input: &[u8]) -> bool {
+    let copies = Forwarding::decode(input)
+        .into_iter()
+        .flat_map(Forwarding::iter_copies);
+    copies
+        .filter(|copy| check_round_trip::<TaggedProofSet>(copy))
+        .count()
+        > 0
 }
 
 fn check_client_response(input: &[u8]) -> bool {

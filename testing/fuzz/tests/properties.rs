@@ -103,3 +103,28 @@ fn altered_join_token_request_or_directory_is_refused() {
 fn flow_control_delivers_correct_responses_and_never_spins() {
     check_mutations("flow-control", 1000);
 }
+
+#[test]
+fn no_topic_or_heartbeat_misleads_the_proxy() {
+    check_mutations("proxy", 5000);
+}
+
+#[test]
+fn no_scan_matches_a_distant_peer() {
+    check_mutations("agent", 5000);
+}
+
+#[test]
+fn door_admits_no_key_without_a_grant() {
+    check_mutations("holder", 500);
+}
+
+#[test]
+fn each_vertex_of_a_map_touches_its_zone() {
+    check_mutations("site-map", 5000);
+}
+
+#[test]
+fn sealed_contact_log_gives_the_same_answer() {
+    check_mutations("contacts", 300);
+}
