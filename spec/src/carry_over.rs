@@ -2,7 +2,7 @@
 //!
 //! The property: the verifier never holds a grant with a zone that the peer lacks in the verifier's
 //! certified site version. Gateways may skip certificates, omit or alter the headers before
-//! one, and present the proof of any version at any time.
+//! one, and present the proof of any version, or its whole grant table, at any time.
 
 use stateright::{Model, Property};
 
@@ -27,6 +27,8 @@ pub(crate) struct State {
     removals: [bool; VERSION_COUNT],
     /// The zone count of the cached grant.
     grant: u32,
+    /// The zone count in the grant table, or 0 if that is suspended or a header has removed the grant.
+    table_grant: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,9 @@ pub(crate) enum Action {
         hides_removals: bool,
     },
     VerifyProof {
+        version: usize,
+    },
+    CertifyTable {
         version: usize,
     },
 }
@@ -55,6 +60,9 @@ impl CarryOverModel {
             if self.rules.discards_proofs_after_gap {
                 state.grant = 0;
             }
+            if self.rules.suspends_table_after_gap {
+                state.table_grant = 0;
+            }
         }
         for header in first_header..=version {
             let is_hidden = hides_removals && header < version;
@@ -62,6 +70,9 @@ impl CarryOverModel {
                 state.history[header] < state.history[header - 1] && !is_hidden;
             if state.removals[header] && self.rules.removes_cached_grants {
                 state.grant = 0;
+            }
+            if state.removals[header] && self.rules.removes_table_grants {
+                state.table_grant = 0;
             }
         }
         state.certified_version = version;
@@ -86,6 +97,8 @@ impl Model for CarryOverModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions
             .extend((0..=state.certified_version).map(|version| Action::VerifyProof { version }));
+        let held_versions = state.oldest_version..=state.certified_version;
+        actions.extend(held_versions.map(|version| Action::CertifyTable { version }));
         for version in state.certified_version + 1..VERSION_COUNT {
             for first_header in state.certified_version + 1..=version {
                 actions.extend(
@@ -120,6 +133,11 @@ impl Model for CarryOverModel {
                 }
                 state.grant = state.history[version];
             }
+            Action::CertifyTable { version } => {
+                let is_removed = state.removals[version + 1..].contains(&true)
+                    && self.rules.applies_held_headers_to_table;
+                state.table_grant = state.history[version] * u32::from(!is_removed);
+            }
         }
         Some(state)
     }
@@ -127,7 +145,7 @@ impl Model for CarryOverModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::<Self>::always(crate::SAFETY_PROPERTY, |_, state| {
-                state.grant <= state.history[state.certified_version]
+                state.grant.max(state.table_grant) <= state.history[state.certified_version]
             }),
             Property::<Self>::sometimes("an older grant carries over", |_, state| {
                 (1..state.history[state.certified_version]).contains(&state.grant)

@@ -5,9 +5,16 @@
 mod authority;
 mod carry_over;
 mod clock_step;
+mod closing;
+mod deadline;
 mod grant_end;
 mod holder;
+mod key_limit;
+mod mutants;
 mod notice;
+mod order;
+mod proof_demand;
+mod reconciliation;
 mod robot;
 mod rules;
 mod switch;
@@ -22,11 +29,18 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::authority::AuthorityModel;
 use crate::carry_over::CarryOverModel;
 use crate::clock_step::ClockStepModel;
+use crate::closing::ClosingModel;
+use crate::deadline::DeadlineModel;
 use crate::grant_end::GrantEndModel;
 use crate::holder::HolderModel;
+use crate::key_limit::KeyLimitModel;
+use crate::mutants::MUTANTS;
 use crate::notice::NoticeModel;
+use crate::order::OrderModel;
+use crate::proof_demand::ProofDemandModel;
+use crate::reconciliation::ReconciliationModel;
 use crate::robot::RobotModel;
-use crate::rules::{Configuration, MUTANTS, Rules};
+use crate::rules::{Configuration, Rules};
 use crate::switch::SwitchModel;
 use crate::transfer::TransferModel;
 
@@ -110,6 +124,12 @@ fn check_configuration(configuration: Configuration, rules: Rules) -> CheckResul
         Configuration::Switch => check_model(SwitchModel { rules }),
         Configuration::GrantEnd => check_model(GrantEndModel { rules }),
         Configuration::Transfer => check_model(TransferModel { rules }),
+        Configuration::Order => check_model(OrderModel { rules }),
+        Configuration::Deadline => check_model(DeadlineModel { rules }),
+        Configuration::Closing => check_model(ClosingModel { rules }),
+        Configuration::ProofDemand => check_model(ProofDemandModel { rules }),
+        Configuration::KeyLimit => check_model(KeyLimitModel { rules }),
+        Configuration::Reconciliation => check_model(ReconciliationModel { rules }),
         _ => check_model(AuthorityModel {
             rules,
             configuration,

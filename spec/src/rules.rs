@@ -1,4 +1,4 @@
-//! The parameters of the rules, and the mutants that each break one of them.
+//! The parameters of the rules, and the models that use them.
 
 use std::time::Duration;
 
@@ -69,6 +69,41 @@ pub(crate) struct Rules {
     pub(crate) departs_after_arrival: bool,
     pub(crate) stores_cell_before_use: bool,
     pub(crate) keeps_last_departure: bool,
+    pub(crate) removes_table_grants: bool,
+    pub(crate) suspends_table_after_gap: bool,
+    pub(crate) applies_held_headers_to_table: bool,
+    pub(crate) rejects_dependent_entries: bool,
+    pub(crate) applies_guards: bool,
+    pub(crate) checks_guard_author: bool,
+    pub(crate) keeps_pruned_digests: bool,
+    pub(crate) snapshot_has_digests: bool,
+    pub(crate) snapshot_hides_deletion: bool,
+    pub(crate) searches_unread_revocations: bool,
+    pub(crate) keeps_reference_until_published: bool,
+    pub(crate) attests_while_blocked: bool,
+    pub(crate) seals_previews: bool,
+    pub(crate) closing_names_bundle: bool,
+    pub(crate) closes_with_root_key: bool,
+    pub(crate) demands_proof: bool,
+    pub(crate) demand_only_shortens: bool,
+    pub(crate) ignores_repeated_proof: bool,
+    pub(crate) proof_ends_demand: bool,
+    pub(crate) keeps_demand_after_notice: bool,
+    pub(crate) rejects_old_reading: bool,
+    pub(crate) fixes_future_tolerance: bool,
+    pub(crate) ends_key_by_block_time: bool,
+    pub(crate) refuses_earlier_end: bool,
+    pub(crate) counts_any_loss: bool,
+    pub(crate) slides_limit_window: bool,
+    pub(crate) reconciles_stable_reading: bool,
+    pub(crate) restore_revokes: bool,
+    pub(crate) reinstates_only_when_reconciled: bool,
+    pub(crate) moves_only_when_reconciled: bool,
+    pub(crate) activates_only_named_cluster: bool,
+    pub(crate) counts_unactivated_move: bool,
+    pub(crate) restores_only_ownerless_arrival: bool,
+    pub(crate) cancels_unfinished_move: bool,
+    pub(crate) repeats_after_rejection: bool,
 }
 
 impl Default for Rules {
@@ -133,6 +168,41 @@ impl Default for Rules {
             departs_after_arrival: true,
             stores_cell_before_use: true,
             keeps_last_departure: true,
+            removes_table_grants: true,
+            suspends_table_after_gap: true,
+            applies_held_headers_to_table: true,
+            rejects_dependent_entries: true,
+            applies_guards: true,
+            checks_guard_author: true,
+            keeps_pruned_digests: true,
+            snapshot_has_digests: true,
+            snapshot_hides_deletion: true,
+            searches_unread_revocations: true,
+            keeps_reference_until_published: true,
+            attests_while_blocked: true,
+            seals_previews: true,
+            closing_names_bundle: true,
+            closes_with_root_key: true,
+            demands_proof: true,
+            demand_only_shortens: true,
+            ignores_repeated_proof: true,
+            proof_ends_demand: true,
+            keeps_demand_after_notice: true,
+            rejects_old_reading: true,
+            fixes_future_tolerance: true,
+            ends_key_by_block_time: true,
+            refuses_earlier_end: true,
+            counts_any_loss: true,
+            slides_limit_window: true,
+            reconciles_stable_reading: true,
+            restore_revokes: true,
+            reinstates_only_when_reconciled: true,
+            moves_only_when_reconciled: true,
+            activates_only_named_cluster: true,
+            counts_unactivated_move: true,
+            restores_only_ownerless_arrival: true,
+            cancels_unfinished_move: true,
+            repeats_after_rejection: true,
         }
     }
 }
@@ -162,10 +232,22 @@ pub(crate) enum Configuration {
     Transfer,
     /// A robot that follows its moves between cells.
     Switch,
+    /// A robot's decisions under replays, guards and pruning.
+    Order,
+    /// A replica that holds a revocation while its disk blocks.
+    Deadline,
+    /// A robot that follows a rotation of the keys.
+    Closing,
+    /// A robot that demands its neighbour's proof after a pending notice.
+    ProofDemand,
+    /// A limited key in blocks with false times.
+    KeyLimit,
+    /// Cells between which a robot moves while one is restored.
+    Reconciliation,
 }
 
 impl Configuration {
-    pub(crate) const ALL: [Self; 11] = [
+    pub(crate) const ALL: [Self; 17] = [
         Self::Signatures,
         Self::Chains,
         Self::Reconfiguration,
@@ -177,70 +259,11 @@ impl Configuration {
         Self::GrantEnd,
         Self::Transfer,
         Self::Switch,
+        Self::Order,
+        Self::Deadline,
+        Self::Closing,
+        Self::ProofDemand,
+        Self::KeyLimit,
+        Self::Reconciliation,
     ];
 }
-
-/// A name, the model that must find a counterexample, and the change to the rules.
-pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
-
-#[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 55] = {
-    use Configuration::{CarryOver, Chains, ClockStep, GrantEnd, Holder, Notice, Reconfiguration, Robot, Signatures, Switch, Transfer};
-    [
-        ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
-        ("four-receipts", Signatures, |rules| rules.receipt_quorum = 4),
-        ("four-attestations", Signatures, |rules| rules.attestation_quorum = 4),
-        ("no-receipt-delay", Signatures, |rules| rules.receipt_delay_ms = 0),
-        ("no-delay-after-restart", Signatures, |rules| rules.waits_again_after_restart = false),
-        ("receipt-before-durable", Signatures, |rules| rules.syncs_before_receipt = false),
-        ("replica-read-order", Signatures, |rules| rules.reads_clock_before_header = false),
-        ("replica-clock-250-ms", Signatures, |rules| rules.replica_clock_error_ms = 250),
-        ("empty-disk-rejoins", Signatures, |rules| rules.requires_recovery_nonce = false),
-        ("chain-outlives-overlap", Chains, |rules| rules.ends_chain_before_receipt = false),
-        ("delay-before-last-value", Chains, |rules| rules.restarts_delay_after_value = false),
-        ("chain-outlives-epoch", Reconfiguration, |rules| rules.ends_chains_with_epoch = false),
-        ("chain-released-early", Chains, |rules| rules.chain_lead_ms = 250),
-        ("four-closings", Reconfiguration, |rules| rules.closing_quorum = 4),
-        ("drift-allowance-reversed", Robot, |rules| rules.drift_allowance_ms *= -1),
-        ("drift-allowance-zero", Robot, |rules| rules.drift_allowance_ms = 0),
-        ("robot-read-order", Robot, |rules| rules.reads_boottime_before_wall_clock = false),
-        ("wait-ends-after-2-s", ClockStep, |rules| rules.awaited_step_max_ms = 2000),
-        ("restart-ends-wait", ClockStep, |rules| rules.stores_attested_time = false),
-        ("proof-dated-from-arrival", Holder, |rules| rules.dates_proof_from_its_time = false),
-        ("proof-states-upper-bound", Holder, |rules| rules.proof_states_lower_bound = false),
-        ("proof-checked-against-lower-bound", Holder, |rules| rules.checks_proof_against_upper_bound = false),
-        ("proof-outlives-key", Holder, |rules| rules.discards_proofs_of_former_key = false),
-        ("mac-without-time", Holder, |rules| rules.mac_covers_time = false),
-        ("mac-without-sender", Holder, |rules| rules.mac_covers_sender = false),
-        ("grant-of-other-key", Holder, |rules| rules.checks_key_hash = false),
-        ("grant-of-other-robot", Holder, |rules| rules.checks_robot_id = false),
-        ("notice-cancels-all-proofs", Notice, |rules| rules.keeps_proofs_by_gateway = false),
-        ("notice-affects-newer-grant", Notice, |rules| rules.checks_notice_version = false),
-        ("notice-outlives-reinstatement", Notice, |rules| rules.discards_outdated_notices = false),
-        ("header-refutes-pending-notice", Notice, |rules| rules.awaits_pending_revocation = false),
-        ("dispute-times-out-despite-renewal", Notice, |rules| rules.renewal_ends_dispute = false),
-        ("dispute-blocks-later-proofs", Notice, |rules| rules.accepts_proofs_after_dispute = false),
-        ("one-notice-withdraws-lease", Notice, |rules| rules.withdrawal_notice_count = 1),
-        ("grant-outlives-removal", CarryOver, |rules| rules.removes_cached_grants = false),
-        ("proofs-outlive-gap", CarryOver, |rules| rules.discards_proofs_after_gap = false),
-        ("unchained-headers", CarryOver, |rules| rules.checks_header_chain = false),
-        ("proof-before-gap", CarryOver, |rules| rules.checks_proof_window = false),
-        ("proof-before-removal", CarryOver, |rules| rules.checks_removals_after_proof = false),
-        ("verdict-outlasts-end", GrantEnd, |rules| rules.limits_verdict_to_end = false),
-        ("end-without-allowance", GrantEnd, |rules| rules.applies_allowance_to_end = false),
-        ("earlier-end-is-no-removal", GrantEnd, |rules| rules.lists_earlier_end_as_removal = false),
-        ("move-drops-revocations", Transfer, |rules| rules.receives_revocations = false),
-        ("duplicate-replaces-departed", Transfer, |rules| rules.receives_only_same_robot = false),
-        ("departure-without-version", Transfer, |rules| rules.departs_at_version = false),
-        ("activation-without-wait", Transfer, |rules| rules.waits_before_activation = false),
-        ("cancellation-before-change", Transfer, |rules| rules.cancels_only_after_change = false),
-        ("one-read-of-each-cell", Transfer, |rules| rules.reads_until_stable = false),
-        ("revocation-of-any-incoming", Transfer, |rules| rules.revokes_only_named_move = false),
-        ("rejection-is-success", Transfer, |rules| rules.follows_rejections = false),
-        ("certificate-of-other-cell", Switch, |rules| rules.checks_certificate_source = false),
-        ("departure-before-last-grant", Switch, |rules| rules.departs_after_last_grant = false),
-        ("departure-before-arrival", Switch, |rules| rules.departs_after_arrival = false),
-        ("switch-before-storage", Switch, |rules| rules.stores_cell_before_use = false),
-        ("itinerary-of-first-departures", Switch, |rules| rules.keeps_last_departure = false),
-    ]
-};

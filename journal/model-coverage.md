@@ -1,0 +1,67 @@
+# Models, mutants and fuzz targets for version 0.5.0
+
+## Problem
+
+The protocol gained syncs, admission, grant tables, cells, limited keys and pruning. A model compared each test tool with the changes since `93a7c78`.
+
+## Simulation
+
+It ran the real syncs and the real admission. But its network only lost, replayed and corrupted datagrams, which a session's MAC makes harmless, so no gateway ever lied.
+Its radio had no queue, and no robot had a grant table or a pose.
+
+| Option for a lying gateway | Verdict |
+|---|---|
+| Write one for the simulation | A second copy of 17 behaviours |
+| Depend on `qlease-chaos` | Adds the runtimes and the fleet simulator to the simulation's own build |
+| **Move the fault runner's into `qlease-byzantine`** | It needed only a clock type and an output queue. |
+
+Any gateway may lie during the faults, and gateway 0 keeps lying during the recovery. False notices of a pending revocation are a new behaviour.
+All robots share a channel on which a datagram takes up to 80 ms. An average seed has 112 lies and 1.8 overloads.
+
+The first 3,200 seeds found [a robot that never left a lying primary](bugs/paced-robot-never-leaves-primary.md). It needs an overload and a liar, so neither addition alone would have found it.
+
+The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-DSA keys about 12%, and no other function over 4%. So only the allocator changed.
+
+## Formal model
+
+| Rule | Before | Now |
+|---|---|---|
+| R15, end times; R12, notices before the block; R14, moves; R7, backward steps | Modelled | Unchanged |
+| R5, batches, guards and pruning | Missing | `order.rs`, 6 mutants |
+| R8 beside a blocked disk | Only as a lagging replica, which covers P3 | `deadline.rs`, 3 mutants |
+| R10 for grant tables | Missing | `carry_over.rs`, 3 more mutants |
+| R11, delegated keys and previews | Missing | `closing.rs`, 3 mutants |
+| R12, the demand for a proof | Missing | `proof_demand.rs`, 5 mutants |
+| R13 and R16 | Missing | `key_limit.rs`, 6 mutants |
+| R14, reconciliation | Missing | `reconciliation.rs`, 9 mutants |
+
+Two of the new models contradicted the code:
+
+- **Reconciliation read each other cell once.** If the robot moves between two other cells meanwhile, both can show it as incoming. The client then sees no owner, and the
+  robot becomes active in two cells. The model is safe if the client reads until two readings agree, as a revocation does.
+- **[A second notice lifted the demand for a proof](bugs/third-notice-revives-trust.md).** Every test had two gateways.
+
+`closing.rs` is little more than a count of signatures. Putting previews into the replicas' model would have given a false counterexample, because that model
+replaces a replica, and only a rotation has a preview.
+
+## Decoders that are new since `93a7c78`
+
+| Input | Target |
+|---|---|
+| Syncs, proof sets, deliveries, lease updates, multicast, grant and zone tables, previews | `datagrams`, and inside a session `gateway` and `robot` |
+| Forwarding between gateways | `gateway`, and now `datagrams` |
+| Feeds, client requests and responses, block times, status and contact queries, proposal and removal files | `frames`, `replica` |
+| Itineraries and certificates of moves | `join` |
+| Archives | `archive` |
+| VDA 5050 and MassRobotics messages | `vehicle` |
+| The proxy's topics and heartbeats | `proxy`, new |
+| `zoneSet` files and encoded maps | `site-map`, new |
+| Contact logs of both formats, and segments | `contacts`, new. It also compares a segment's answer with its log's. |
+| The agent's socket | `agent`, new. `text` parsed these lines, but had no sample of one, and never reached the matcher. |
+| A robot's response to a door | `holder`, new |
+| Imports, end times, cursors | `text`, now also with a date order and a time zone |
+| Cell configuration and vehicle types | `text`, which had no sample of either |
+| The console's API | `console` |
+
+These have no target: the markers of unfinished moves and the intent of a saved change, which only the client writes and derived code reads; the numeric
+parsers of command-line options; and the proxy's `Authorization` header, which is two library calls.
