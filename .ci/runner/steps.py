@@ -97,6 +97,7 @@ def list_linters() -> Iterator[Job]:
             (),
         ),
         ("deployment-files", ".ci/steps/deployment-files", (RELEASE, TOOLS)),
+        ("code-mutants", "spec/check_code_mutants.py --dry-run", ()),
         ("dependencies", ".ci/steps/dependencies", (BINDINGS,)),
     ):
         yield Job(f"lint/{name}", command, Kind.COMPUTE, needs)
