@@ -13,10 +13,11 @@ mechanism or the release that had it is gone.
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
-## Partly fixed (8)
+## Partly fixed (9)
 
 - [A site that boots without pair keys is slow](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
+- [A gateway that introduces false peers limits robots until they leave it](false-introductions-limit-robots.md)
 - [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
 - [A host on the network can end leases and trust early](forged-notices-end-trust.md)
 - [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
@@ -24,7 +25,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (413)
+## Fixed (415)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -252,6 +253,7 @@ mechanism or the release that had it is gone.
 - [`--out` overwrites the console's token](out-option-destroys-console-token.md)
 - [`--out` overwrote private keys and replaced symbolic links](out-option-destroys-key-or-link.md)
 - [One gateway's crash ends leases after a period of long round trips](overload-delays-gateway-failover.md)
+- [After an overload, one lying gateway keeps a robot without a lease](paced-robot-never-leaves-primary.md)
 - [A connection stalled for good after a brief loss of its route](pacer-stalls-feeds-after-route-loss.md)
 - [`status` says that robots slow down during a partition, but they keep their leases](partition-reported-as-slowing-robots.md)
 - [A faulty replica could read the log again and again](peer-rereads-whole-log.md)
@@ -399,6 +401,7 @@ mechanism or the release that had it is gone.
 - [A suggestion in the console drops the other robots of its row](suggestion-drops-other-robots-of-row.md)
 - [After a recovery, `gateway-key withdraw --superseded` finds no superseded key](superseded-key-kept-after-recovery.md)
 - [Two replica tests failed under load](test-connects-before-replica-listens.md)
+- [With three gateways, a second notice revives trust in a revoked robot](third-notice-revives-trust.md)
 - [`join-token create` left a usable token without a file or a name](token-create-full-disk.md)
 - [The warning about a removed operator's token suggests an invalid command](token-warning-suggests-invalid-command.md)
 - [A lift trusted the body at its second door](track-follows-jump-of-pose.md)

@@ -10,4 +10,4 @@
   side runs 0.3.0.
 - **Test:** `testing/system/test_gateway_feeds.py`, and `crates/server/gateway/tests/core/filters.rs`,
   whose scripted replica obeys the filter. `filter_omits_earlier_versions_and_chain_values_from_one_feed` in `testing/dst` checks a real one.
-  `backlog_of_a_replica_without_filters_causes_no_suspension` is expected to fail.
+  A replica that ignores the filter is faulty, and is still suspended.

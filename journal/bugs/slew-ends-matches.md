@@ -9,3 +9,4 @@
 - **Rejected:** A larger drift bound for the offsets, which would widen every pair's interval by 4 ms a second.
 - **Remains:** A faster slew, as with chrony's defaults after a large offset, still ends all matches while it lasts. At 8% an age is wrong by 30 ms.
 - **Test:** `test_robots_match_while_a_time_daemon_slews_at_its_limit` in `testing/system/test_detections.py`, and the property test of `pose/clock.rs`.
+  `test_robots_match_while_a_time_daemon_slews_fast` is expected to fail.
