@@ -43,10 +43,29 @@ The first version only warned against a reinstatement before that, so that a cut
 |---|---|
 | Each reinstatement asks every cell. | Rejected. A cell that was ever restored could not reinstate during a cut, or with its own configuration. |
 | A fact for each robot: not yet confirmed | Rejected. A robot that the restore keeps active would need every cell at its first reinstatement, months later. |
-| The restore sets a flag. | Rejected. It changes the state hash in the genesis files of released versions. |
-| A decision records the reconciliation, and the replicas reject reinstatements before it. | Chosen. It covers every client, and a cut after it costs nothing. |
+| A decision records the reconciliation, and replicas with registered cells reject reinstatements before it. | The second version. `--assume-no-later-revocations` needed no reinstatement, and a backup from before the first registration has no registered cell. Both let a robot be active in two cells. |
+| Mark a cell at its deployment, or mark the site's configuration. | Rejected. A cluster becomes a cell by a split at any time, and configurations can be written by hand. |
+| The restore records whether it is that of a cell, and a cell starts without an active robot. | Chosen. It was once rejected for changing the genesis files of released versions, which was wrong: no release has an exact restore. |
 
-The replicas know that they are a cell only from the registered cells. If the backup precedes the first registration, only a client with several cells refuses.
-A single cluster that was restored needs one `cell reconcile` before a split.
+**Safety.** A restored cell starts without an active robot. Only `Reinstate` can activate one of the backup's, and the replicas reject that before
+`CompleteReconciliation`, whichever client or configuration sends it. The client submits that only after every other cell has answered, each robot that
+one of them owns or is about to own has departed here, and each move that the lost cluster had only started is cancelled in its target. The lost cluster
+signs no further departure, so no other cell can gain one of the remaining robots later. With `--assume-no-later-revocations` the client then lifts the
+restore's own revocations, whose digests the state has. A robot that was revoked meanwhile stays revoked, and a repeated command finishes the work.
+
+Writing that paragraph found three more cases, each of which has a test now:
+
+- A client that was paused before `Activate` could continue after the reconciliation, which had ignored the `incoming` record. Hence the cancellation.
+- A robot that got a new key after the backup, and then moved twice, cannot be told from a duplicate: the first target has overwritten its record of the arrival.
+  It gets a further revocation, and the command names it.
+- A cell that only another cell had registered could be missing from the configuration.
+
+**What no program can do.** Both proofs compare two histories with the same backup.
+
+- *Tell a cell from a single cluster.* In one history nothing follows the backup. In the other, a cell is registered and a robot moves there. The backup, the new
+  keys and the site's configuration are equal, and cells have no contact. So the restore asks: without a registered cell in the backup it needs `--single-cluster` or
+  `--with-other-cells`. `recover.yml` answers from the deployment file. A default would be wrong in one of the histories.
+- *Activate a robot while another cell is silent.* In one history the robot has moved to that cell, and in the other it has not. Only that cell knows which. So a cell that is
+  lost during a cut stays slow until the cut ends.
 
 [The robot's switch](cell-switch.md) is a separate design.

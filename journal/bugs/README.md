@@ -26,6 +26,7 @@ mechanism or the release that had it is gone.
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
 ## Fixed (415)
+## Fixed (414)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -317,6 +318,7 @@ mechanism or the release that had it is gone.
 - [A repeated restore reports a predecessor's retirement as skipped](restore-reports-retirement-of-predecessor.md)
 - [A test failed when its second cluster reused the first one's ports](restore-test-reuses-gateway-ports.md)
 - [A restored cell reinstates a robot that has left it](restored-cell-reinstates-departed-robot.md)
+- [A robot is active in a restored cell and in the cell that it has moved to](restored-cell-starts-with-departed-robot.md)
 - [A start without the data directory made that directory count as rolled back](restored-directory-reported-as-rollback.md)
 - [A gateway suspends a correct replica that resumes](resumed-replica-suspended-after-gateway-restart.md)
 - [A retired key's join request blocks the approval of the robot's replacement](retired-key-blocks-replacement-approval.md)

@@ -1,33 +1,58 @@
 """Restores a cell from a backup that lacks moves between cells."""
 
 import shutil
+from subprocess import CompletedProcess
+
+import pytest
 
 from .harness import Cells, Cluster, Operator, Sandbox, wait_until
 
 
-def restore_cell(
-    cell: Cluster, backup_file: str, keeps_active_robots: bool = True, name: str = "restored"
-) -> None:
-    """Replaces the cell with a new cluster at the same addresses."""
-    for server in *cell.replicas, *cell.gateways:
-        server.kill_process()
-    old_bundle_file = cell.trust_bundle_file.rename(cell.directory / "lost-bundle.toml")
-    (cell.directory / "genesis.bin").unlink()
-    cell.replicas = [cell.create_replica(index, f"{name}-{index}") for index in range(7)]
-    cell.run_qlease(
+def create_restored_genesis(
+    cell: Cluster, backup_file: str, *options: str
+) -> CompletedProcess[str]:
+    return cell.run_qlease(
         "init cluster",
-        *(["--assume-no-later-revocations"] if keeps_active_robots else []),
+        *options,
         "--replica",
         *(replica.directory / "replica.pub" for replica in cell.replicas),
         f"--out-dir={cell.directory}",
         f"--backup={backup_file}",
-        f"--backup-trust-bundle={old_bundle_file}",
+        f"--backup-trust-bundle={cell.directory / 'lost-bundle.toml'}",
+        check=False,
     )
+
+
+def restore_cell(
+    cell: Cluster, backup_file: str, keeps_active_robots: bool = True, name: str = "restored"
+) -> bool:
+    """Replaces the cell with a new cluster at the same addresses.
+
+    Returns whether the restore needed `--with-other-cells`.
+    """
+    for server in *cell.replicas, *cell.gateways:
+        server.kill_process()
+    cell.trust_bundle_file.rename(cell.directory / "lost-bundle.toml")
+    (cell.directory / "genesis.bin").unlink()
+    cell.replicas = [cell.create_replica(index, f"{name}-{index}") for index in range(7)]
+    options = ["--assume-no-later-revocations"] if keeps_active_robots else []
+    result = create_restored_genesis(cell, backup_file, *options)
+    needs_option = result.returncode != 0 and "--with-other-cells" in result.stderr
+    if needs_option:
+        result = create_restored_genesis(cell, backup_file, *options, "--with-other-cells")
+    assert result.returncode == 0, result
     for replica in cell.replicas:
         cell.initialize_replica(replica)
     cell.start_replicas()
     for gateway in cell.gateways:
         gateway.start_process()
+    return needs_option
+
+
+def reconcile_cell(cells: Cells, name: str) -> list[tuple[str, str]]:
+    """Returns the ID and the kind of each lost move."""
+    moves = cells.read_json("cell reconcile --yes --cell", name)
+    return [(move["id"], move["kind"]) for move in moves]
 
 
 def assert_reconciliation_required(operator: Operator, command: str) -> None:
@@ -48,15 +73,9 @@ def test_restored_cell_repeats_the_moves_that_its_backup_lacks(cells: Cells) -> 
     cells.submit_change("robot move returning --to-site south --to-zone dock")
 
     restore_cell(south, "south.archive")
-    assert (
-        north.get_robot_statuses()["leaving"] == south.get_robot_statuses()["leaving"] == "active"
-    )
+    assert set(south.get_robot_statuses().values()) == {"revoked"}
     assert south.run_qlease("cell reconcile --yes", check=False).returncode == 2
-    moves = cells.read_json("cell reconcile --cell south --yes")
-    assert [(move["id"], move["has_departed"]) for move in moves] == [
-        ("arriving", False),
-        ("leaving", True),
-    ]
+    assert reconcile_cell(cells, "south") == [("arriving", "arrival"), ("leaving", "departure")]
     assert south.get_robot_statuses() == {
         "arriving": "revoked",
         "earlier": "active",
@@ -185,3 +204,74 @@ def test_robot_that_returned_changed_is_not_restored_from_the_backup(sandbox: Sa
     assert (ending["until"], rekeyed["key_hash"]) == (expected["until"], new_key_hash)
     cells.submit_change("robot set-end unchanged --until 1d")
     assert cells.read_json("cell reconcile --cell south --yes") == []
+
+
+@pytest.mark.parametrize("keeps_active_robots", [True, False])
+@pytest.mark.parametrize("is_registered", [True, False])
+def test_robot_that_left_is_never_active_in_the_restored_cell(
+    sandbox: Sandbox, is_registered: bool, keeps_active_robots: bool
+) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    south = cells["south"]
+    south.import_robots(["leaving", "staying", "suspect"])
+    if is_registered:
+        cells.submit_change("cell register")
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot move leaving --to-site north --to-zone dock")
+    needs_option = restore_cell(south, "south.archive", keeps_active_robots)
+
+    assert set(south.get_robot_statuses().values()) == {"revoked"}
+    assert_reconciliation_required(south, "robot reinstate leaving")
+    assert needs_option != is_registered
+    south.submit_change("robot revoke suspect")
+    expected = {
+        "leaving": "departed",
+        "staying": "active" if keeps_active_robots else "revoked",
+        "suspect": "revoked",
+    }
+    for expected_moves in [("leaving", "departure")], []:
+        assert reconcile_cell(cells, "south") == expected_moves
+        assert south.get_robot_statuses() == expected
+
+
+def test_delayed_activation_does_not_apply_after_the_reconciliation(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    north, south = cells["north"], cells["south"]
+    south.import_robots(["amr"])
+    south.run_qlease("backup create --out south.archive")
+    move = cells.start_change("robot move amr --to-site north --to-zone dock --timeout 300")
+    # The client then only waits for the end of the leases.
+    wait_until(
+        lambda: "itinerary" in north.run_qlease("audit list").stdout, "the stored itinerary", 60
+    )
+    move.pause_process()
+    restore_cell(south, "south.archive")
+    reconcile_cell(cells, "south")
+    move.resume_process()
+    move.wait_for_exit()
+
+    statuses = [cell.get_robot_statuses()["amr"] for cell in (north, south)]
+    assert sorted(statuses) == ["active", "departed"]
+
+
+def test_robot_that_left_with_a_new_key_by_a_third_cell_stays_revoked(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox, ["east", "north", "south"])
+    cells.start_cells(gateway_count=0)
+    south = cells["south"]
+    south.import_robots(["amr"])
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot rotate-key amr --key-hash", "ab" * 32)
+    for site in "north", "east":
+        cells.submit_change("robot move amr --to-zone dock --to-site", site)
+    restore_cell(south, "south.archive")
+
+    # Only north has registered east.
+    partial = cells.copy_operator("partial")
+    partial.run_qlease("cell remove east")
+    result = partial.run_qlease("cell reconcile --cell south --yes", check=False)
+    assert result.returncode == 2 and "--skip-cluster" in result.stderr
+    assert reconcile_cell(cells, "south") == [("amr", "ambiguous")]
+    assert reconcile_cell(cells, "south") == []
+    assert south.get_robot_statuses() == {"amr": "revoked"}

@@ -22,7 +22,7 @@ def kill_servers(cluster: Cluster) -> None:
 def restore_backup(old: Cluster) -> Cluster:
     """Starts a cluster from backup.archive, at the addresses of the stopped cluster `old`."""
     options = ["--backup=backup.archive", f"--backup-trust-bundle={old.trust_bundle_file}"]
-    options.append("--assume-no-later-revocations")
+    options += ["--single-cluster", "--assume-no-later-revocations"]
     new = Cluster(old.sandbox, "new", init_options=options, adds_administrator=False)
     update_config(new.config_file, key_file=str(old.config_file.with_name("operator.key")))
     new.start_replicas()

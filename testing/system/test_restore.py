@@ -14,7 +14,7 @@ FIXTURES = REPOSITORY / "crates/server/replica/tests/fixtures"
 
 def restore_cluster(sandbox: Sandbox, name: str, bundle: Path, *arguments: object) -> Cluster:
     """Starts a cluster with a new administrator from the files and options in `arguments`."""
-    options = ["--backup-trust-bundle", bundle, "--backup", *arguments]
+    options = ["--single-cluster", "--backup-trust-bundle", bundle, "--backup", *arguments]
     cluster = Cluster(sandbox, name, init_options=map(str, options))
     cluster.start_replicas()
     return cluster
@@ -202,7 +202,7 @@ def test_replica_refuses_a_damaged_genesis_file_and_is_initialized_afterwards(
     cluster.import_robots(["amr-1"])
     cluster.run_qlease("backup create --out backup")
     kill_replicas(cluster)
-    options = ["--backup", "backup", "--backup-trust-bundle", str(cluster.trust_bundle_file)]
+    options = ["--single-cluster", "--backup=backup", f"--backup-trust-bundle={cluster.trust_bundle_file}"]
     second = Cluster(cluster.sandbox, "second", init_options=options)
     replica, genesis_file = second.replicas[0], second.directory / "genesis.bin"
     shutil.rmtree(replica.directory / "data")

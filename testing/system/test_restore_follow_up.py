@@ -48,7 +48,7 @@ def test_commands_of_a_diff_repeat_the_stricter_limits_of_keys(cluster: Cluster)
     kill_replicas(cluster)
 
     bundle = cluster.trust_bundle_file
-    options = ["--backup-trust-bundle", str(bundle), "--backup", "short"]
+    options = ["--single-cluster", "--backup-trust-bundle", str(bundle), "--backup", "short"]
     new = Cluster(cluster.sandbox, "new", init_options=options, adds_administrator=False)
     new.start_replicas()
     bundle_file = str(new.trust_bundle_file)
@@ -72,7 +72,7 @@ def test_repeated_restore_keeps_the_reviewed_list(cluster: Cluster) -> None:
         cluster.create_replica(index, f"new-{index}").directory / "replica.pub"
         for index in range(len(cluster.replicas))
     ]
-    command = "init cluster --out-dir new --backup backup --backup-trust-bundle"
+    command = "init cluster --out-dir new --single-cluster --backup backup --backup-trust-bundle"
     arguments = [cluster.trust_bundle_file, "--replica", *key_files]
     list_file = Path("new/unconfirmed-robots.txt")
     cluster.run_qlease(command, *arguments)

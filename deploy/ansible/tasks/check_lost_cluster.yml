@@ -23,7 +23,7 @@
       ansible.builtin.command: qlease init cluster --help
       register: qlease_help
       changed_when: false
-      failed_when: "'--assume-no-later-revocations' not in qlease_help.stdout"
+      failed_when: "'--single-cluster' not in qlease_help.stdout"
 
     - name: Require the administrators' public keys
       ansible.builtin.assert:

@@ -166,7 +166,7 @@ pub enum InputError {
     )]
     UnknownArrivalSite,
     #[error(
-        "the cell has registered cluster {0}, which is not in the configuration; use that of all cells, or if the cluster no longer exists, pass --skip-cluster {0}"
+        "a cell has registered cluster {0}, which is not in the configuration; use that of all cells, or if the cluster no longer exists, pass --skip-cluster {0}"
     )]
     UnconfiguredPeer(qlease_core::ClusterId),
     #[error("{}", crate::add_cell_prefix(.0.as_ref(), qlease_registry::EntryError::UnreconciledCell))]

@@ -43,7 +43,7 @@ pub use self::proposal::Proposal;
 pub(crate) use self::reader::{FleetReader, RecordScope, Urgency};
 pub use self::reads::RobotLocation;
 pub(crate) use self::reads::merge_robots;
-pub use self::reconciliation::LostMove;
+pub use self::reconciliation::{LostMove, LostMoveKind};
 pub use self::registration::Registration;
 pub use self::site_move::{SiteMove, SitePreparation};
 pub use self::transfer::MoveScope;

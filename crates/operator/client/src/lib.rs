@@ -75,8 +75,8 @@ pub use exposure::{ExposedRobot, Exposure, ExposurePeriod};
 pub use feed_access::{FeedAccess, GatewayKeyView};
 pub use fleet::{
     CellResults, DeferralError, DeferredRemoval, Duplicate, Fleet, FleetChange, FleetImport,
-    FleetPlan, InCell, LostMove, MoveScope, OperatorRemoval, Proposal, Registration, RemovalError,
-    RobotLocation, SiteMove, SitePreparation, add_cell_prefix,
+    FleetPlan, InCell, LostMove, LostMoveKind, MoveScope, OperatorRemoval, Proposal, Registration,
+    RemovalError, RobotLocation, SiteMove, SitePreparation, add_cell_prefix,
 };
 pub use gateway_directory::GatewayPublication;
 pub use health::{ClusterHealth, ReplicaReport, ReplicaState};

@@ -92,6 +92,11 @@ pub enum GenesisError {
         "a replica has a key of the backup's cluster; generate new keys with `qlease keygen replica`"
     )]
     UsedReplicaKey,
+    #[error(
+        "the backup cannot show whether robots have moved to other cells since; pass --single-cluster, \
+         or --with-other-cells if this cluster was one of several cells when it was lost"
+    )]
+    UnknownCellMembership,
 }
 
 impl Genesis {

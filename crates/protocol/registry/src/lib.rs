@@ -102,7 +102,7 @@ pub use records::{
 pub use refusal::{REFUSAL_COUNT_MAX, Refusal, RefusalPage, RefusalRecord, RefusedDecision};
 pub use registry::Registry;
 pub use removal_guard::RemovalGuard;
-pub use restore::{Lineage, Restore, RestoreOptions, RestoreRecord};
+pub use restore::{Lineage, Reconciliation, Restore, RestoreOptions, RestoreRecord};
 pub use revocations::{Revocation, Revocations};
 pub use robot::{Enrolment, RobotRecord, RobotStatus, UnknownStatusError};
 pub use robot_facts::{FormerSite, RobotDetails, RobotFacts, SiteRelation};

@@ -8,6 +8,9 @@
 //! accepts one only at the height of a `Restore`, which no block of either cluster has in the same log.
 //! The quorum that signs the log's end authenticates it, as it does a genesis state. Decisions, blocks,
 //! receipts and leases all name their cluster, so nothing that was signed before a restore is valid after it.
+//!
+//! A cell's backup may lack the departure of any robot. So a restored cell starts without an active robot,
+//! and rejects reinstatements until [`Command::CompleteReconciliation`] (R14).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,8 +20,8 @@ use qlease_core::{ClusterId, Digest, RobotId, TrustBundle, WallTime};
 use crate::records::StateRecord;
 use crate::{
     Command, Configuration, ConfigurationChange, DECISION_ENTRY_COUNT_MAX, Decision,
-    GatewayKeyChange, GenesisError, LogHead, LogStart, Operator, Registry, RobotAction,
-    RobotChange, RobotStatus, RulesVersion,
+    DecisionDigest, GatewayKeyChange, GenesisError, LogHead, LogStart, Operator, Registry,
+    RobotAction, RobotChange, RobotStatus, RulesVersion,
 };
 
 /// The `author` of a restore's entries. No key has this fingerprint.
@@ -33,6 +36,15 @@ pub struct Restore {
     pub operators: Option<(Vec<Operator>, u8)>,
     /// The state at which the log starts, which this entry authenticates for later backups.
     pub log_start: Option<LogStart>,
+    /// Absent in a single cluster.
+    pub reconciliation: Option<Reconciliation>,
+}
+
+/// The comparison with the other cells that must follow a cell's restore.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reconciliation {
+    /// The restore's revocations, if the client lifts them afterwards without a review.
+    pub temporary_revocations: Vec<DecisionDigest>,
 }
 
 /// What the state keeps of a restore.
@@ -44,6 +56,8 @@ pub struct RestoreRecord {
     pub source_head: LogHead,
     /// The first bundle of the new cluster.
     pub trust_bundle: TrustBundle,
+    /// Absent in a single cluster.
+    pub reconciliation: Option<Reconciliation>,
 }
 
 /// Where a cluster's log comes from.
@@ -60,9 +74,15 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// Returns whether the cluster has been compared with the other cells since its last restore, if any.
+    /// Returns what the last restore requires, if it was that of a cell.
+    pub fn get_reconciliation(&self) -> Option<&Reconciliation> {
+        self.restores.last()?.reconciliation.as_ref()
+    }
+
+    /// Returns false from the restore of a cell until it has been compared with the other cells.
     pub fn is_reconciled(&self) -> bool {
-        self.reconciled_restore_count == self.restores.len() as u64
+        self.get_reconciliation().is_none()
+            || self.reconciled_restore_count == self.restores.len() as u64
     }
 }
 
@@ -73,8 +93,12 @@ pub struct RestoreOptions {
     pub trust_bundle: TrustBundle,
     /// The operators that replace all others, and the new approval threshold unless the backup's stays.
     pub operators: Option<(Vec<Operator>, Option<u8>)>,
-    /// Whether active robots stay active, which undoes every revocation after the backup.
+    /// Whether active robots need no review, which undoes every revocation after the backup. They stay
+    /// active in a single cluster, and a cell reinstates them after its reconciliation.
     pub keeps_active_robots: bool,
+    /// Whether the cluster was one of several cells when it was lost. A backup can prove that, which
+    /// overrides this value, but not the opposite.
+    pub has_other_cells: Option<bool>,
     /// The creator's clock reading.
     pub created_at: WallTime,
 }
@@ -114,6 +138,31 @@ impl Registry {
         replica_keys: &BTreeSet<Digest>,
     ) -> Result<Vec<Decision>, GenesisError> {
         let source = &self.configuration;
+        let has_other_cells = !self.peer_cells.is_empty()
+            || !self.lineage.is_reconciled()
+            || (options.has_other_cells).ok_or(GenesisError::UnknownCellMembership)?;
+        let reason = format!(
+            "restored from cluster {} at log sequence {}",
+            source.trust_bundle.cluster, self.log_head.sequence
+        );
+        let create_decision = |command, reason_suffix: &str| Decision {
+            cluster_id: options.trust_bundle.cluster,
+            request_id: [0; 16],
+            created_at: options.created_at,
+            author: RESTORE_AUTHOR,
+            reason: format!("{reason}{reason_suffix}"),
+            command,
+        };
+        let plan_revocations = |reason_suffix| {
+            let commands = self.plan_revocation_of_active_robots().into_iter();
+            Vec::from_iter(commands.map(|command| create_decision(command, reason_suffix)))
+        };
+        let revocations = match (options.keeps_active_robots, has_other_cells) {
+            (false, _) => plan_revocations("; revoked until confirmed"),
+            (true, true) => plan_revocations("; revoked until the cell is reconciled"),
+            (true, false) => Vec::new(),
+        };
+        let temporary_revocations = (revocations.iter()).filter(|_| options.keeps_active_robots);
         let restore = Restore {
             trust_bundle: TrustBundle {
                 timing: source.trust_bundle.timing,
@@ -123,6 +172,11 @@ impl Registry {
                 (operators, threshold.unwrap_or(source.approval_threshold))
             }),
             log_start: self.lineage.log_start,
+            reconciliation: has_other_cells.then(|| Reconciliation {
+                temporary_revocations: temporary_revocations
+                    .map(Decision::compute_digest)
+                    .collect(),
+            }),
         };
         let new_keys = self.create_configuration(&restore)?.list_replica_keys();
         if !new_keys.is_disjoint(replica_keys) || !new_keys.is_disjoint(&self.retired_replica_keys)
@@ -147,34 +201,18 @@ impl Registry {
         let usable_tokens = tokens.filter(|record| record.check_approval(WallTime(0), 1).is_ok());
         commands
             .extend(usable_tokens.map(|record| Command::RevokeJoinToken(record.token.get_key())));
-        if !options.keeps_active_robots {
-            let revocations = self
-                .list_active_ids()
-                .into_iter()
-                .map(|robot_id| RobotChange {
-                    robot_id,
-                    action: RobotAction::Revoke,
-                });
-            let revocations = Vec::from_iter(revocations);
-            let batches = revocations.chunks(DECISION_ENTRY_COUNT_MAX);
-            commands.extend(batches.map(|changes| Command::ChangeRobots(changes.into())));
-        }
-        let reason = format!(
-            "restored from cluster {} at log sequence {}",
-            source.trust_bundle.cluster, self.log_head.sequence
-        );
-        let decisions = commands.into_iter().map(|command| Decision {
-            cluster_id: options.trust_bundle.cluster,
-            request_id: [0; 16],
-            created_at: options.created_at,
-            author: RESTORE_AUTHOR,
-            reason: match command {
-                Command::ChangeRobots(_) => format!("{reason}; revoked until confirmed"),
-                _ => reason.clone(),
-            },
-            command,
-        });
-        Ok(decisions.collect())
+        let decisions = (commands.into_iter()).map(|command| create_decision(command, ""));
+        Ok(decisions.chain(revocations).collect())
+    }
+
+    fn plan_revocation_of_active_robots(&self) -> Vec<Command> {
+        let create_revocation = |robot_id| RobotChange {
+            robot_id,
+            action: RobotAction::Revoke,
+        };
+        let revocations = Vec::from_iter(self.list_active_ids().into_iter().map(create_revocation));
+        let batches = revocations.chunks(DECISION_ENTRY_COUNT_MAX);
+        Vec::from_iter(batches.map(|changes| Command::ChangeRobots(changes.into())))
     }
 
     /// Applies `restore`, and returns the records to persist.
@@ -187,6 +225,7 @@ impl Registry {
             source_cluster_id: self.get_trust_bundle().cluster,
             source_head: self.log_head,
             trust_bundle: restore.trust_bundle.clone(),
+            reconciliation: restore.reconciliation.clone(),
         };
         self.lineage.restores.push(record.clone());
         (self.configuration, self.operator_addition_count) = (configuration, 0);

@@ -210,11 +210,7 @@ impl Registry {
             RobotAction::SetLabels { .. } => {
                 enrolment?;
             }
-            RobotAction::Reinstate { .. }
-                if enrolment.is_ok()
-                    && !self.peer_cells.is_empty()
-                    && !self.lineage.is_reconciled() =>
-            {
+            RobotAction::Reinstate { .. } if enrolment.is_ok() && !self.lineage.is_reconciled() => {
                 return Err(EntryError::UnreconciledCell);
             }
             _ => {}

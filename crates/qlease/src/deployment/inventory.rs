@@ -42,6 +42,8 @@ impl Cluster<'_> {
             let group = format!("robots_{}", self.get_group_suffix());
             inventory["all"]["children"]["robots"] = json!({ "children": { &group: {} } });
             inventory["all"]["vars"]["qlease_robot_group"] = group.into();
+            inventory["all"]["vars"]["qlease_cell_count"] =
+                self.deployment.list_clusters().len().into();
         }
         inventory
     }

@@ -168,7 +168,7 @@ impl TestCluster {
         let replica_files =
             Vec::from_iter((0..7).map(|index| format!("replica-{index}/replica.pub")));
         let arguments = format!(
-            "init cluster --replica {} --out-dir . --backup {files} --backup-trust-bundle old-trust-bundle.toml --assume-no-later-revocations",
+            "init cluster --replica {} --out-dir . --backup {files} --backup-trust-bundle old-trust-bundle.toml --single-cluster --assume-no-later-revocations",
             replica_files.join(" ")
         );
         run_qlease(directory.path(), &arguments).assert_success();

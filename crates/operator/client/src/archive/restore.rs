@@ -25,7 +25,7 @@ pub struct RestoredState {
     pub registry: Registry,
     /// Its records, by key.
     pub state_records: StateRecords,
-    /// The robots that the restore has revoked until they are confirmed.
+    /// The robots that the restore has revoked until they are confirmed, or the cell is reconciled.
     pub unconfirmed_ids: Vec<RobotId>,
     /// Describes the backup.
     pub backup: ArchiveSummary,

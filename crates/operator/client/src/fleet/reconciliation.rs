@@ -1,8 +1,8 @@
 //! Repeats in a restored cell the moves (R14) that its backup lacks.
 //!
 //! The other cell of each move still has its half. Without this, a robot that had left could be active in
-//! two cells, and one that had arrived would belong to none. So a restored cell neither reinstates a robot
-//! nor gives one to another cell before [`Client::repeat_moves`] has succeeded.
+//! two cells, and one that had arrived would belong to none. So a restored cell has none of its backup's
+//! robots active, and gives none to another cell, before [`Client::repeat_moves`] has succeeded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,14 +22,30 @@ use crate::{Client, ClientError, EntryResult, InputError};
 pub struct LostMove {
     /// The robot.
     pub id: RobotId,
-    /// Whether it has left the restored cell. Otherwise it has arrived there, and becomes revoked, because
-    /// its later revocations are lost too.
-    pub has_departed: bool,
+    /// What has happened to it since the backup.
+    pub kind: LostMoveKind,
     /// The cell that has the robot, or that it came from.
     pub other_cell: CellName,
-    /// The entries for the restored cell.
+    /// The cell that `actions` change.
+    #[serde(skip)]
+    changed_cell: Client,
     #[serde(skip)]
     actions: Vec<RobotAction>,
+}
+
+/// What the restored cell's backup lacks about a robot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LostMoveKind {
+    /// It has left.
+    Departure,
+    /// It has arrived. It becomes revoked, because its later revocations are lost too.
+    Arrival,
+    /// It has started to leave. The target cancels the move, so that no delayed `Activate` applies.
+    Unfinished,
+    /// Another cell has received its ID with another key. That is a duplicate, or the robot has left
+    /// after a new key. It gets a further revocation, so that an operator decides.
+    Ambiguous,
 }
 
 /// A robot's record in another cell, which a move has left there.
@@ -42,7 +58,7 @@ struct MovedRecord {
 impl Fleet {
     /// Compares the only selected cell with all others, each of which must answer. A robot whose arrival is
     /// lost returns to `site`, by default the cell's only one, without zones. The fleet must have every
-    /// cell that the selected one has registered, except for `skipped_clusters`.
+    /// cell that any of its cells has registered, except for `skipped_clusters`.
     pub async fn list_lost_moves(
         &self,
         site: Option<&str>,
@@ -112,59 +128,87 @@ impl Fleet {
                             || records.iter().any(is_incoming)
                     })
             };
-            let owner = (records.iter())
-                .find(|other| !other.details.record.status.is_of_transfer())
-                .or_else(|| records.iter().find(lacks_activation));
-            let source = (records.iter())
-                .filter(|other| other.has_departed() && former_ids.contains(&other.transfer.peer))
-                .max_by_key(|other| other.transfer.target_version);
+            let owners = Vec::from_iter(
+                (records.iter())
+                    .filter(|other| !other.details.record.status.is_of_transfer())
+                    .chain(records.iter().filter(lacks_activation)),
+            );
+            let create_move = |kind, other: &MovedRecord, actions| LostMove {
+                id: id.clone(),
+                kind,
+                other_cell: other.cell.get_name_or_default(),
+                changed_cell: match kind {
+                    LostMoveKind::Unfinished => other.cell.with_person(cell.person.clone()),
+                    _ => cell.clone(),
+                },
+                actions,
+            };
+            if let Some(owner) = (owners.iter()).find(|owner| has_left(&own, owner, &former_ids)) {
+                let actions = vec![plan_departure(&own, owner)];
+                moves.push(create_move(LostMoveKind::Departure, owner, actions));
+                continue;
+            }
             // A key that an operator has given the robot since the restore is newer than the move's.
             let has_backup_key = !lineage.is_reconciled()
                 && own.facts.trust_restored_sequence <= backup_head.sequence;
-            let (has_departed, other, actions) = match (owner, source) {
-                (Some(owner), _) => (true, owner, plan_departure(&own, owner, &former_ids)),
-                (None, Some(source))
-                    if is_arrival_lost(&own, source)
-                        || has_backup_key && has_returned_changed(&own, source) =>
+            let source = (records.iter())
+                .filter(|other| other.has_departed() && former_ids.contains(&other.transfer.peer))
+                .max_by_key(|other| other.transfer.target_version)
+                .filter(|source| {
+                    (owners.iter()).all(|owner| owner.transfer.origin != source.transfer.origin)
+                        && (is_arrival_lost(&own, source)
+                            || has_backup_key && has_returned_changed(&own, source))
+                });
+            let is_enrolled = own.record.enrolment.is_some();
+            if let Some(source) = source {
+                let actions = plan_arrival(&own, source, cell.select_site_id(site, &own).await?);
+                moves.push(create_move(LostMoveKind::Arrival, source, actions));
+            } else if let Some(owner) = owners.first()
+                && is_enrolled
+                && has_backup_key
+                && own.facts.transfer.is_none()
+            {
+                let actions = vec![RobotAction::Revoke];
+                moves.push(create_move(LostMoveKind::Ambiguous, owner, actions));
+            }
+            for target in records.iter().filter(|_| is_enrolled || source.is_some()) {
+                let record = &target.details.record;
+                if record.status == RobotStatus::Incoming
+                    && former_ids.contains(&target.transfer.peer)
                 {
-                    (
-                        false,
-                        source,
-                        plan_arrival(&own, source, cell.select_site_id(site, &own).await?),
-                    )
+                    let expected_version = record.version;
+                    let actions = vec![RobotAction::CancelTransfer { expected_version }];
+                    moves.push(create_move(LostMoveKind::Unfinished, target, actions));
                 }
-                _ => continue,
-            };
-            let other_cell = other.cell.get_name_or_default();
-            moves.extend((!actions.is_empty()).then_some(LostMove {
-                id,
-                has_departed,
-                other_cell,
-                actions,
-            }));
+            }
         }
         Ok(moves)
     }
 
-    /// Maps the present and the former cluster IDs of the unselected cells to their names. Fails if that
-    /// omits a cluster that the selected cell has registered, other than `skipped_clusters`.
+    /// Maps the present and the former cluster IDs of the unselected cells to their names. Fails if the
+    /// fleet lacks a cluster that any of its cells has registered, other than `skipped_clusters`.
     async fn map_cluster_ids(
         &self,
         skipped_clusters: &[ClusterId],
     ) -> Result<BTreeMap<ClusterId, CellName>, ClientError> {
-        let lineages = collect_results(&self.other_cells, Client::get_lineage, |_, _| None).await;
-        let mut names = BTreeMap::new();
-        for (cell, lineage) in lineages.require_all()? {
+        let cells = Vec::from_iter(self.iter_all_cells().cloned());
+        let read_cell = |cell| async move {
+            tokio::try_join!(Client::get_lineage(cell), Client::get_peer_cells(cell))
+        };
+        let results = collect_results(&cells, read_cell, |_, _| None).await;
+        let (mut names, mut peer_ids) = (BTreeMap::new(), BTreeSet::new());
+        for (cell, (lineage, peers)) in results.require_all()? {
             let former_ids = (lineage.restores.iter()).map(|restore| restore.source_cluster_id);
             let cluster_ids = former_ids.chain([cell.get_cluster_id()]);
             names.extend(cluster_ids.map(|cluster_id| (cluster_id, cell.get_name_or_default())));
+            peer_ids.extend(peers.iter().map(|peer| peer.cluster_id));
         }
-        for peer in self.get_only_cell()?.get_peer_cells().await? {
-            let cluster_id = peer.cluster_id;
-            if !names.contains_key(&cluster_id) && !skipped_clusters.contains(&cluster_id) {
-                return Err(InputError::UnconfiguredPeer(cluster_id).into());
-            }
+        let is_missing = |id: &ClusterId| !names.contains_key(id) && !skipped_clusters.contains(id);
+        if let Some(cluster_id) = peer_ids.into_iter().find(is_missing) {
+            return Err(InputError::UnconfiguredPeer(cluster_id).into());
         }
+        let selected_name = self.get_only_cell()?.get_name_or_default();
+        names.retain(|_, name| *name != selected_name);
         Ok(names)
     }
 }
@@ -179,24 +223,16 @@ impl MovedRecord {
 }
 
 impl Client {
-    /// Returns whether this cluster is one of several cells, and may lack moves since its restore. The
-    /// replicas check only the registered cells, which the backup can lack too.
-    pub(crate) async fn needs_reconciliation(&self) -> Result<bool, ClientError> {
-        Ok(!self.get_lineage().await?.is_reconciled()
-            && (self.iter_other_cells().next().is_some()
-                || !self.get_peer_cells().await?.is_empty()))
-    }
-
-    /// Fails if [`Self::needs_reconciliation`] holds.
+    /// Fails from the restore of a cell until its reconciliation.
     pub(super) async fn require_reconciliation(&self) -> Result<(), ClientError> {
-        match self.needs_reconciliation().await? {
-            true => Err(InputError::UnreconciledCell(self.cell_name.clone()).into()),
-            false => Ok(()),
+        match self.get_lineage().await?.is_reconciled() {
+            true => Ok(()),
+            false => Err(InputError::UnreconciledCell(self.cell_name.clone()).into()),
         }
     }
 
-    /// Submits the entries that repeat `moves` in this cell, and returns the results of the last of each.
-    /// If all apply, it records that the cell is reconciled.
+    /// Submits the entries of `moves`, and returns the results of the last of each. If all apply, it
+    /// records that this cell is reconciled.
     pub async fn repeat_moves(
         &self,
         moves: &[LostMove],
@@ -205,11 +241,14 @@ impl Client {
         let mut results = vec![EntryResult::Unknown; moves.len()];
         // A robot's entries must apply in order, so each step has its own decisions.
         for step in 0..(moves.iter().map(|robot| robot.actions.len()).max()).unwrap_or(0) {
-            let (mut changes, mut step_results) = (Vec::new(), Vec::new());
+            let mut by_cell = BTreeMap::new();
             for (robot, result) in moves.iter().zip(&mut results) {
                 if let Some(action) = robot.actions.get(step).cloned()
                     && !matches!(result, EntryResult::Rejected { .. })
                 {
+                    let (_, changes, step_results) = by_cell
+                        .entry(robot.changed_cell.get_cluster_id())
+                        .or_insert((&robot.changed_cell, Vec::new(), Vec::new()));
                     changes.push(RobotChange {
                         robot_id: robot.id.clone(),
                         action,
@@ -217,11 +256,11 @@ impl Client {
                     step_results.push(result);
                 }
             }
-            let acknowledgements = self.change_robots(changes, reason).await?.into_iter();
-            let outcomes =
-                acknowledgements.flat_map(|acknowledgement| acknowledgement.record.outcomes);
-            for (result, outcome) in step_results.into_iter().zip(outcomes) {
-                *result = EntryResult::from(&outcome);
+            for (cell, changes, step_results) in by_cell.into_values() {
+                let outcomes = cell.submit_entries(changes, reason).await?;
+                for (result, outcome) in step_results.into_iter().zip(outcomes) {
+                    *result = outcome;
+                }
             }
         }
         let is_applied = |result: &EntryResult| matches!(result, EntryResult::Applied { .. });
@@ -231,21 +270,67 @@ impl Client {
         Ok(results)
     }
 
+    /// Lifts the revocations that this cell's restore has made only until its reconciliation, and no
+    /// others. Returns the result for each robot that still had one.
+    pub async fn lift_temporary_revocations(
+        &self,
+        reason: &str,
+    ) -> Result<Vec<EntryResult>, ClientError> {
+        let reconciliation = self.get_lineage().await?.get_reconciliation().cloned();
+        let digests = BTreeSet::from_iter(reconciliation.unwrap_or_default().temporary_revocations);
+        if digests.is_empty() {
+            return Ok(Vec::new());
+        }
+        let robots = self.list_stored_details(RobotStatus::Revoked).await?;
+        let changes = robots.into_iter().filter_map(|(robot_id, details)| {
+            let (revocations, expected_version) = (details.revocations, details.record.version);
+            let digest = (revocations
+                .recorded
+                .iter()
+                .map(|revocation| revocation.digest))
+            .find(|digest| digests.contains(digest))?;
+            let action = match revocations.recorded.len() > 1 || revocations.has_unrecorded {
+                true => RobotAction::LiftRevocation {
+                    expected_version,
+                    digest,
+                },
+                false => RobotAction::Reinstate { expected_version },
+            };
+            Some(RobotChange { robot_id, action })
+        });
+        self.submit_entries(changes.collect(), reason).await
+    }
+
+    async fn submit_entries(
+        &self,
+        changes: Vec<RobotChange>,
+        reason: &str,
+    ) -> Result<Vec<EntryResult>, ClientError> {
+        let acknowledgements = self.change_robots(changes, reason).await?;
+        let outcomes =
+            (acknowledgements.iter()).flat_map(|acknowledgement| &acknowledgement.record.outcomes);
+        Ok(outcomes.map(EntryResult::from).collect())
+    }
+
+    /// Reads the details of the robots that have `status`.
+    pub(super) async fn list_stored_details(
+        &self,
+        status: RobotStatus,
+    ) -> Result<Vec<(RobotId, RobotDetails)>, ClientError> {
+        let filter = RobotFilter {
+            status: Some(status),
+            ..RobotFilter::default()
+        };
+        let ids = (self.list_robots(&filter).await?.into_iter()).map(|(id, _)| id);
+        self.read_stored_details(ids.collect()).await
+    }
+
     /// Lists the robots that have left this cell for one of `clusters`.
     async fn list_departures_to(
         &self,
         clusters: &BTreeSet<ClusterId>,
     ) -> Result<Vec<RobotId>, ClientError> {
-        let filter = RobotFilter {
-            status: Some(RobotStatus::Departed),
-            ..RobotFilter::default()
-        };
-        let ids = self
-            .list_robots(&filter)
-            .await?
-            .into_iter()
-            .map(|(id, _)| id);
-        let mut robots = self.read_stored_details(ids.collect()).await?;
+        let mut robots = self.list_stored_details(RobotStatus::Departed).await?;
         robots.retain(|(_, details)| {
             (details.facts.transfer.as_ref())
                 .is_some_and(|transfer| clusters.contains(&transfer.peer))
@@ -270,33 +355,24 @@ impl Client {
     }
 }
 
-/// Gives up the robot that the restored cell has as `own`, unless `owner` is a duplicate of its ID, or is
-/// outdated by a restore itself.
-fn plan_departure(
-    own: &RobotDetails,
-    owner: &MovedRecord,
-    former_ids: &BTreeSet<ClusterId>,
-) -> Vec<RobotAction> {
-    let (Some(enrolment), arrival) = (&own.record.enrolment, &own.facts.transfer) else {
-        return Vec::new();
+/// Returns whether `owner` has the robot that the restored cell has as `own`. It can also be a duplicate of
+/// its ID, or be outdated by a restore itself.
+fn has_left(own: &RobotDetails, owner: &MovedRecord, former_ids: &BTreeSet<ClusterId>) -> bool {
+    let (Some(enrolment), arrival) = (&own.record.enrolment, own.facts.transfer.as_ref()) else {
+        return false;
     };
+    let transfer = &owner.transfer;
+    match former_ids.contains(&transfer.peer) {
+        true => transfer.source_version >= arrival.map_or(0, |arrival| arrival.target_version),
+        false => transfer.origin == arrival.map_or(enrolment.key_hash, |arrival| arrival.origin),
+    }
+}
+
+fn plan_departure(own: &RobotDetails, owner: &MovedRecord) -> RobotAction {
     let expected_version = own.record.version;
-    let has_left = match former_ids.contains(&owner.transfer.peer) {
-        true => {
-            owner.transfer.source_version
-                >= arrival.as_ref().map_or(0, |arrival| arrival.target_version)
-        }
-        false => {
-            owner.transfer.origin
-                == arrival
-                    .as_ref()
-                    .map_or(enrolment.key_hash, |arrival| arrival.origin)
-        }
-    };
     match own.record.status {
-        _ if !has_left => Vec::new(),
-        RobotStatus::Incoming => vec![RobotAction::CancelTransfer { expected_version }],
-        _ => vec![RobotAction::Depart(Box::new(Transfer {
+        RobotStatus::Incoming => RobotAction::CancelTransfer { expected_version },
+        _ => RobotAction::Depart(Box::new(Transfer {
             peer: owner.cell.get_cluster_id(),
             source_version: expected_version,
             // A departed record has the version of its own target, not of `owner.cell`.
@@ -305,7 +381,7 @@ fn plan_departure(
                 false => owner.transfer.target_version,
             },
             ..owner.transfer.clone()
-        }))],
+        })),
     }
 }
 

@@ -11,8 +11,7 @@ use qlease_config::ConfigError;
 use qlease_core::itinerary::Departure;
 use qlease_core::{ClusterId, Digest, RobotId, codec};
 use qlease_registry::{
-    EntryError, Outcome, PeerCell, RobotAction, RobotChange, RobotDetails, RobotFilter,
-    RobotStatus, Transfer,
+    EntryError, Outcome, PeerCell, RobotAction, RobotChange, RobotDetails, RobotStatus, Transfer,
 };
 
 use super::itinerary::DepartedRobot;
@@ -65,13 +64,8 @@ impl Client {
             return Ok(None);
         }
         self.require_latest_rules().await?;
-        let filter = RobotFilter {
-            status: Some(RobotStatus::Incoming),
-            ..RobotFilter::default()
-        };
-        let ids = (self.list_robots(&filter).await?.into_iter()).map(|(id, _)| id);
         let (mut transfers, mut other_transfers) = (Transfers::new(), Vec::new());
-        for (id, details) in self.read_stored_details(ids.collect()).await? {
+        for (id, details) in self.list_stored_details(RobotStatus::Incoming).await? {
             let Some(transfer) = details.facts.transfer else {
                 continue;
             };

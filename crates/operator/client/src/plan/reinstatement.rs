@@ -30,7 +30,7 @@ impl Client {
         let is_revoked = |(_, record): &(RobotId, RobotRecord)| {
             record.status == RobotStatus::Revoked && record.enrolment.is_some()
         };
-        if robots.iter().any(is_revoked) && self.needs_reconciliation().await? {
+        if robots.iter().any(is_revoked) && !self.get_lineage().await?.is_reconciled() {
             for (robot_id, _) in robots.extract_if(.., |robot| is_revoked(robot)) {
                 let message = EntryError::UnreconciledCell.to_string();
                 plan.add_unapplied_id(&robot_id, UnappliedCause::Ineligible, message);

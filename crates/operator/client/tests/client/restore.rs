@@ -98,7 +98,15 @@ impl Backup {
             keeps_active_robots,
             ..create_options(seed)
         };
-        let (state, entries) = self.restore_state(&options).unwrap();
+        self.start_cluster_with(seed, &options).await
+    }
+
+    async fn start_cluster_with(
+        &self,
+        seed: u64,
+        options: &RestoreOptions,
+    ) -> (MockCluster, Vec<RobotId>) {
+        let (state, entries) = self.restore_state(options).unwrap();
         let registry = Registry::restore(&state.state_records).unwrap();
         let records =
             (state.state_records.into_iter()).map(|(key, value)| (Table::State, key, value));
@@ -132,6 +140,7 @@ fn create_options(seed: u64) -> RestoreOptions {
         trust_bundle: TestCluster::new(seed).bundle,
         operators: None,
         keeps_active_robots: false,
+        has_other_cells: Some(false),
         created_at: WallTime(1),
     }
 }
@@ -586,4 +595,34 @@ async fn r14_replicas_of_a_restored_cell_reject_a_reinstatement_before_the_recon
     );
     assert!(apply_command(&target, Command::CompleteReconciliation, "")[0].is_applied());
     assert!(apply_command(&target, reinstatement, "")[0].is_applied());
+}
+
+/// The backup has no registered cell, so it equals that of a single cluster.
+#[tokio::test]
+async fn r14_a_restored_cell_has_no_active_robot_before_the_reconciliation() {
+    let mut source = MockCluster::start().await;
+    source.enrol_robot("amr-1").await;
+    let create_cell_options = |seed, has_other_cells| RestoreOptions {
+        keeps_active_robots: true,
+        has_other_cells,
+        ..create_options(seed)
+    };
+    let backup = Backup::create(&source, true).await;
+    let error = (backup.restore_state(&create_cell_options(2, None))).unwrap_err();
+    assert!(error.to_string().contains("--single-cluster"), "{error}");
+
+    // The backup of an unreconciled cell overrides the option.
+    for (seed, has_other_cells) in [(2, Some(true)), (3, None), (4, Some(false))] {
+        let options = create_cell_options(seed, has_other_cells);
+        let backup = Backup::create(&source, true).await;
+        (source, _) = backup.start_cluster_with(seed, &options).await;
+        assert_eq!(source.lock_state().registry.list_active_ids(), []);
+        let action = RobotAction::Reinstate {
+            expected_version: 2,
+        };
+        assert_eq!(
+            apply_command(&source, create_robot_command("amr-1", action), ""),
+            [Outcome::Rejected(EntryError::UnreconciledCell)]
+        );
+    }
 }

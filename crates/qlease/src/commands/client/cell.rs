@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::path::{self, PathBuf};
 
 use anyhow::{Context, ensure};
-use qlease_client::{ClientError, ClientOptions, Fleet, FleetChange, Proposal, Registration};
+use qlease_client::{
+    ClientError, ClientOptions, Fleet, FleetChange, LostMoveKind, Proposal, Registration,
+};
 use qlease_config::{CellConfig, CellName, ConfigFile, FleetConfig, HostAddress, OperatorConfig};
 use qlease_core::ClusterId;
 use serde_json::json;
@@ -156,18 +158,19 @@ async fn reconcile_moves(
     if skipped_clusters.is_empty() {
         require_all_cells(session)?;
     }
-    let rows = moves.iter().map(|robot| match robot.has_departed {
-        true => [
-            robot.id.to_string(),
-            format!("has left for cell {}", robot.other_cell),
-        ],
-        false => [
-            robot.id.to_string(),
-            format!(
-                "has come from cell {}; revoked, without zones",
-                robot.other_cell
-            ),
-        ],
+    let rows = moves.iter().map(|robot| {
+        let cell = &robot.other_cell;
+        let description = match robot.kind {
+            LostMoveKind::Departure => format!("has left for cell {cell}"),
+            LostMoveKind::Arrival => format!("has come from cell {cell}; revoked, without zones"),
+            LostMoveKind::Unfinished => format!("started to move to cell {cell}; cancelled"),
+            LostMoveKind::Ambiguous => {
+                format!(
+                    "may have left for cell {cell}, which has this ID with another key; revoked"
+                )
+            }
+        };
+        [robot.id.to_string(), description]
     });
     let table = format_table(["ID", "SINCE THE BACKUP"], rows);
     if !moves.is_empty() {
@@ -175,9 +178,20 @@ async fn reconcile_moves(
     }
     let cell = session.get_only_cell()?.client;
     check_results(&cell.repeat_moves(&moves, decision.get_reason()).await?)?;
-    (session.output).print_outcome(&moves, || match moves.len() {
-        0 => "The cell has lost no move.".into(),
-        count => format!("{table}\nRepeated {}.", format_count(count, "move")),
+    let lifted = (cell.lift_temporary_revocations(decision.get_reason())).await?;
+    check_results(&lifted)?;
+    (session.output).print_outcome(&moves, || {
+        let summary = match moves.len() {
+            0 => "The cell has lost no move.".into(),
+            count => format!("{table}\nReconciled {}.", format_count(count, "move")),
+        };
+        match lifted.len() {
+            0 => summary,
+            count => format!(
+                "{summary}\nLifted the restore's revocation of {}.",
+                format_count(count, "robot")
+            ),
+        }
     });
     Ok(())
 }

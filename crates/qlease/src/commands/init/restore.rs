@@ -35,7 +35,13 @@ pub struct BackupArguments {
         requires = "backup_files"
     )]
     unconfirmed_file: Option<PathBuf>,
-    /// Keep the backup's active robots active; this undoes every removal of trust made after the backup
+    /// The lost cluster was not one of several cells
+    #[arg(long, requires = "backup_files", conflicts_with = "with_other_cells")]
+    single_cluster: bool,
+    /// It was; no robot is active before `qlease cell reconcile` [default if the backup has registered cells]
+    #[arg(long, requires = "backup_files")]
+    with_other_cells: bool,
+    /// Keep the backup's active robots active, or in a cell let its reconciliation reinstate them; this undoes every removal of trust made after the backup
     #[arg(long, requires = "backup_files", conflicts_with = "unconfirmed_file")]
     assume_no_later_revocations: bool,
 }
@@ -60,6 +66,8 @@ impl BackupArguments {
             operators: (!genesis.operators.is_empty())
                 .then_some((genesis.operators, approval_threshold)),
             keeps_active_robots: self.assume_no_later_revocations,
+            has_other_cells: (self.single_cluster || self.with_other_cells)
+                .then_some(self.with_other_cells),
             created_at: qlease_clock::read_wall_time(),
         };
         let path_text = genesis_file.display();
@@ -113,6 +121,11 @@ impl BackupArguments {
         let mut names = Vec::from_iter(operators.map(|operator| operator.name.as_str()));
         names.sort_unstable();
         print_message(format_args!("Operators: {}", names.join(", ")));
+        if !state.registry.get_lineage().is_reconciled() {
+            print_message(format_args!(
+                "The cluster is one of several cells, so no robot is active before `qlease cell reconcile --cell NAME`."
+            ));
+        }
         if self.assume_no_later_revocations {
             return Ok(());
         }
