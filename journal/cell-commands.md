@@ -33,8 +33,14 @@ revocation ignored `--timeout`.
 
 Only that cell can resolve a selector, so no decision can be signed. A decision with a selector would have put label matching into the replicas, and
 the last known robots would miss the newer ones. Instead the request is saved, with the last sequence that the key has seen there. When the cell answers,
-it becomes an ordinary saved change with that baseline, so a robot that was reinstated on site needs a confirmation. A retirement cannot be
-undone, and is never saved without its preview.
+it becomes an ordinary saved change with that baseline, so a robot that was reinstated on site needs a confirmation.
+
+A retirement was at first not saved, because it cannot be undone and has no preview. That left an active robot trusted until somebody repeated the command.
+It is now saved, and applies only where the same request would have without the outage. It names each of these, and leaves it unchanged:
+
+- An active robot, unless the request had exactly one ID.
+- A second robot with an ID that another cell has already retired. Two cells that are both silent each retire theirs.
+- A robot that a selector without IDs matches, and that has changed since the key's last read. Otherwise `--status revoked` would retire a robot that was revoked on site for an hour.
 
 ## Limits
 

@@ -181,6 +181,39 @@ def test_saved_selector_asks_about_newer_trust_and_can_be_discarded(fleet: Cells
     assert fleet.read_json("decision pending") == []
 
 
+def test_retirement_by_id_is_saved_for_a_cut_cell(fleet: Cells) -> None:
+    north, south = fleet["north"], fleet["south"]
+    fleet.submit_change("robot revoke n-2 s-2")
+    south.cut_wan()
+    assert get_exit_code(fleet, f"robot retire n-1 s-2 {SHORT_CHANGE}") == 2
+    assert get_exit_code(fleet, f"robot retire s-1 {SHORT_CHANGE}") == 5
+    assert get_exit_code(fleet, f"robot retire n-2 s-2 {SHORT_CHANGE}") == 5
+    assert north.get_robot_statuses() == {"n-1": "active", "n-2": "retired", "n-3": "active"}
+    assert get_exit_code(fleet, "decision resend --timeout 2") == 4
+    south.restore_wan()
+    fleet.run_qlease("decision resend")
+    assert south.get_robot_statuses() == {"s-1": "retired", "s-2": "retired", "s-3": "active"}
+    assert fleet.read_json("decision pending") == []
+
+
+def test_saved_retirement_omits_robots_that_it_may_not_have_meant(fleet: Cells) -> None:
+    south = fleet["south"]
+    fleet.submit_change("robot revoke n-1 s-1")
+    south.cut_wan()
+    assert get_exit_code(fleet, f"robot retire --status revoked {SHORT_CHANGE}") == 5
+    assert get_exit_code(fleet, f"robot retire s-3 x-1 {SHORT_CHANGE}") == 5
+    assert get_exit_code(fleet, f"robot retire n-3 {SHORT_CHANGE}") == 5
+    south.submit_change("robot revoke s-2")
+    south.import_robots(["n-3"])
+    south.restore_wan()
+    result = fleet.run_qlease("decision resend --yes", check=False)
+    assert result.returncode == 3, result
+    for text in "changed since the request", "only alone", "in another cell":
+        assert text in result.stdout + result.stderr, result
+    expected = {"n-3": "active", "s-1": "retired", "s-2": "revoked", "s-3": "active"}
+    assert south.get_robot_statuses() == expected
+
+
 def test_enrolment_checks_every_cell_and_doctor_reports_a_duplicate(fleet: Cells) -> None:
     south, key_hash = fleet["south"], fleet.read_json("robot list s-1")[0]["key_hash"]
     new_hash, enrol = os.urandom(32).hex(), f"robot enrol --site north --zone dock {SHORT_CHANGE}"

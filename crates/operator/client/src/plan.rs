@@ -98,7 +98,7 @@ impl FleetReader {
             (cell, result)
         };
         let drafts = self.keep_successes(join_all(targets.into_iter().map(create_draft)).await);
-        check_drafts(&drafts, selector, operation)?;
+        check_drafts(&drafts, plans.unresolved_ids.len(), selector, operation)?;
         for (
             cell,
             CellDraft {
@@ -469,6 +469,7 @@ impl ChangePlan {
 /// Makes the checks that concern the robots of all cells together.
 fn check_drafts(
     drafts: &[(Client, CellDraft)],
+    unresolved_count: usize,
     selector: &Selector,
     operation: &RobotOperation,
 ) -> Result<(), InputError> {
@@ -476,7 +477,7 @@ fn check_drafts(
     let records = (selections.clone()).flat_map(|selection| &selection.robots);
     let records = Vec::from_iter(records.map(|(_, record)| record));
     match operation {
-        RobotOperation::Retire => check_retirement(&records, selector)?,
+        RobotOperation::Retire => check_retirement(&records, unresolved_count, selector)?,
         RobotOperation::UpdateLabels { remove, .. } if !records.is_empty() => {
             check_label_keys(&records, remove)?
         }
@@ -520,12 +521,16 @@ fn is_already_in_effect(action: &RobotAction, record: &RobotRecord) -> bool {
 }
 
 /// A retired key can never be used again, so an active robot is retired only alone and by its ID.
-fn check_retirement(robots: &[&RobotRecord], selector: &Selector) -> Result<(), InputError> {
+fn check_retirement(
+    robots: &[&RobotRecord],
+    unresolved_count: usize,
+    selector: &Selector,
+) -> Result<(), InputError> {
     let active_count = robots
         .iter()
         .filter(|record| record.status == RobotStatus::Active)
         .count();
-    if active_count > 0 && (robots.len() > 1 || selector.ids.is_empty()) {
+    if active_count > 0 && (robots.len() + unresolved_count > 1 || selector.ids.is_empty()) {
         return Err(InputError::BulkRetirement { active_count });
     }
     Ok(())

@@ -3,13 +3,13 @@
 //! Only that cell can resolve the selector, so the request is saved instead of a decision. Once the cell
 //! answers, it becomes an ordinary saved change, whose guard covers all trust that was added since the request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_config::{ConfigError, read_file};
 use qlease_core::{SiteId, WallTime};
-use qlease_registry::{RobotFilter, RobotStatus, split_reason};
+use qlease_registry::{RobotAction, RobotFilter, RobotStatus, split_reason};
 
-use super::deferred_removal::{FILE_EXTENSION, FILE_SIZE_MAX, can_defer};
+use super::deferred_removal::{FILE_EXTENSION, FILE_SIZE_MAX};
 use super::plan::list_missing_cells;
 use super::{DeferredRemoval, Fleet, FleetChange, FleetPlan};
 use crate::pending::is_deleted;
@@ -40,15 +40,14 @@ impl DeferralError {
 }
 
 impl Fleet {
-    /// Adds to the `result` of a preview a deferred removal for each cell that did not answer it. A
-    /// retirement cannot be undone, so none is made without its preview.
+    /// Adds to the `result` of a preview a deferred removal for each cell that did not answer it.
     pub(super) fn defer_removal(
         &self,
         result: Result<FleetPlan, ClientError>,
         selector: &Selector,
         operation: &RobotOperation,
     ) -> Result<FleetPlan, ClientError> {
-        if self.has_one_cell() || !can_defer(operation) {
+        if self.has_one_cell() {
             return result;
         }
         let (mut plan, ids) = match result {
@@ -138,18 +137,10 @@ impl Fleet {
         let cell = (self.find_cluster(removal.cluster_id)).ok_or(DeferralError::OtherCluster)?;
         let (person, reason) = split_reason(&removal.reason);
         let cell = cell.with_person(person.and_then(|name| name.parse().ok()));
-        let options = PlanOptions::default();
-        let mut plan =
-            match (cell.plan_verified_change(&removal.selector, &removal.operation, options)).await
-            {
-                Err(ClientError::Input(InputError::NoMatch | InputError::UnknownSite(_)))
-                    if removal.has_other_matches =>
-                {
-                    ChangePlan::default()
-                }
-                result => result?,
-            };
-        (plan.not_applied).retain(|note| !removal.other_cell_ids.contains(note.id.as_str()));
+        let mut plan = match removal.operation {
+            RobotOperation::Retire => cell.plan_deferred_retirement(removal).await?,
+            _ => (cell.plan_deferred_removal(removal, &removal.selector)).await?,
+        };
         cell.add_departed_robots(removal, &mut plan).await?;
         // Another process may have resolved it, or an operator discarded it.
         if removal.file.as_deref().is_some_and(is_deleted) {
@@ -189,6 +180,88 @@ impl Fleet {
 }
 
 impl Client {
+    /// Plans the operation of `removal` for `selector`, without notes about the robots of other cells.
+    async fn plan_deferred_removal(
+        &self,
+        removal: &DeferredRemoval,
+        selector: &Selector,
+    ) -> Result<ChangePlan, ClientError> {
+        let plan = self.plan_verified_change(selector, &removal.operation, PlanOptions::default());
+        let mut plan = match plan.await {
+            Err(ClientError::Input(InputError::NoMatch | InputError::UnknownSite(_)))
+                if removal.has_other_matches =>
+            {
+                ChangePlan::default()
+            }
+            result => result?,
+        };
+        (plan.not_applied).retain(|note| !removal.other_cell_ids.contains(note.id.as_str()));
+        Ok(plan)
+    }
+
+    /// A retirement cannot be undone, and this one has no preview. So it applies only to the robots that
+    /// the same request would certainly have retired without the outage, and names the others.
+    async fn plan_deferred_retirement(
+        &self,
+        removal: &DeferredRemoval,
+    ) -> Result<ChangePlan, ClientError> {
+        let selector = &removal.selector;
+        let robots = match selector.ids.is_empty() {
+            true => match self.select_robots(selector).await {
+                Err(ClientError::Input(InputError::UnknownSite(_))) => Vec::new(),
+                result => result?.robots,
+            },
+            false => {
+                let ids = selector.ids.iter().filter_map(|id| id.parse().ok());
+                self.get_robots_with_ids(ids.collect()).await?
+            }
+        };
+        if robots.is_empty() && !removal.has_other_matches {
+            return Err(InputError::NoMatch.into());
+        }
+        let (mut ids, mut notes) = (Vec::new(), ChangePlan::default());
+        for (id, record) in robots {
+            let is_in_other_cell = removal.other_cell_ids.contains(&id);
+            let message = match record.status {
+                RobotStatus::Unenrolled | RobotStatus::Departed if is_in_other_cell => continue,
+                RobotStatus::Unenrolled => "robot is not enrolled",
+                _ if is_in_other_cell && record.enrolment.is_some() => {
+                    "the retirement has applied to a robot with this ID in another cell"
+                }
+                RobotStatus::Active if selector.ids.len() != 1 => {
+                    "robot is active, so it is retired only alone and by its ID"
+                }
+                _ if selector.ids.is_empty() && record.last_sequence > removal.known_sequence => {
+                    "robot may have changed since the request, which may not have matched it"
+                }
+                _ => {
+                    ids.push((id, record.version));
+                    continue;
+                }
+            };
+            notes.add_unapplied_id(&id, UnappliedCause::Ineligible, message.into());
+        }
+        if ids.is_empty() {
+            return Ok(notes);
+        }
+        let selector = Selector {
+            has_literal_ids: true,
+            ids: Vec::from_iter(ids.iter().map(|(id, _)| id.to_string())),
+            ..selector.clone()
+        };
+        let mut plan = self.plan_deferred_removal(removal, &selector).await?;
+        // The checks above must hold for the records that the entries change.
+        let versions = BTreeMap::from_iter(ids);
+        for change in &mut plan.changes {
+            if removal.selector.ids.len() != 1 {
+                let expected_version = versions[&change.robot_id];
+                change.action = RobotAction::RetireInactive { expected_version };
+            }
+        }
+        plan.not_applied.append(&mut notes.not_applied);
+        Ok(plan)
+    }
+
     /// Names in `plan` each robot that `removal` may have meant, and that has left this cell since.
     async fn add_departed_robots(
         &self,

@@ -15,7 +15,7 @@ pub(super) const FILE_EXTENSION: &str = "selection";
 /// Above the IDs of 1,000,000 robots.
 pub(super) const FILE_SIZE_MAX: u64 = 1 << 28;
 
-/// A revocation or a removal of zones that waits for its cell.
+/// A revocation, a removal of zones or a retirement that waits for its cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeferredRemoval {
     /// The cell.
@@ -43,9 +43,12 @@ impl DeferredRemoval {
     /// Decodes a saved removal.
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
         let removal: Self = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-        match can_defer(&removal.operation) && !removal.selector.is_unconditional() {
+        match removal.operation.only_removes_trust() && !removal.selector.is_unconditional() {
             true => Ok(removal),
-            false => Err("expected a revocation or a removal of zones, with a condition".into()),
+            false => Err(
+                "expected a revocation, a removal of zones or a retirement, with a condition"
+                    .into(),
+            ),
         }
     }
 
@@ -58,6 +61,7 @@ impl DeferredRemoval {
     pub fn get_action_name(&self) -> &'static str {
         match self.operation {
             RobotOperation::Revoke => "revoke",
+            RobotOperation::Retire => "retire",
             _ => "remove_zones",
         }
     }
@@ -94,13 +98,6 @@ impl DeferredRemoval {
         let path = store.get_path(self.compute_digest(), FILE_EXTENSION);
         (store.write_file(&path, &self.encode())).map_err(|error| error.to_string())
     }
-}
-
-pub(super) fn can_defer(operation: &RobotOperation) -> bool {
-    matches!(
-        operation,
-        RobotOperation::Revoke | RobotOperation::RemoveZones { .. }
-    )
 }
 
 /// Returns `selector` without its empty conditions, which its deserialization rejects.

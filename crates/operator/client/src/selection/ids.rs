@@ -249,7 +249,7 @@ impl<'a> SelectorLists<'a> {
         self.iter_rows().map(move |(index, row)| {
             let is_id = |word: &RobotId| {
                 matches.find_robot(word).is_some()
-                    || is_mistyped_id(word) && lookup.unknown_ids != UnknownIds::Refuse
+                    || is_mistyped_id(word) && !lookup.refuses_unknown_ids(matches.is_verified)
                     || accepts_any_argument && self.selector.is_argument(index)
             };
             let mut skipped_words = row.dropped_words.iter().chain(&row.joined_words);

@@ -9,6 +9,8 @@ use crate::{PlanOptions, RobotOperation};
 pub(crate) enum UnknownIds {
     /// It makes a text ambiguous.
     Refuse,
+    /// The same, unless a cell that may have it does not answer. Then it is reported.
+    RefuseIfVerified,
     /// It is reported, and the operation applies to the rest.
     Report,
     /// It is blocked.
@@ -36,6 +38,7 @@ impl Lookup {
             unknown_ids: match operation {
                 Revoke if options.block_unknown_ids => UnknownIds::Block,
                 Revoke | RemoveZones { .. } => UnknownIds::Report,
+                Retire => UnknownIds::RefuseIfVerified,
                 _ => UnknownIds::Refuse,
             },
             accepts_blocked_ids: matches!(operation, Reinstate | Retire | Release),
@@ -52,6 +55,12 @@ impl Lookup {
             RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,
             RobotStatus::Unenrolled => false,
         }
+    }
+
+    /// Returns whether an unknown ID makes a text ambiguous. `is_verified` means that every cell has answered.
+    pub(super) fn refuses_unknown_ids(self, is_verified: bool) -> bool {
+        self.unknown_ids == UnknownIds::Refuse
+            || self.unknown_ids == UnknownIds::RefuseIfVerified && is_verified
     }
 
     pub(super) fn accepts_unknown_ids(self) -> bool {
