@@ -17,5 +17,11 @@ The credential would do one thing more: give contacts at an isolated gateway to 
 
 ## Modes in an outage
 
-A key that was confirmed keeps modes and counts until one replica that listed it omits it. The earlier rule of three omissions let one lagging replica keep a
-key. The price is that a Byzantine replica can hide the modes while no quorum answers. A gateway that reaches no replica with the removal cannot know of it.
+A key that was confirmed keeps modes and counts until one replica omits it. The earlier rule of three omissions let one lagging replica keep a
+key. The price is that a Byzantine replica can hide the modes while no quorum answers.
+
+A replica that lacks the addition omits the key too. At first an omission counted only after the same replica had listed the key, so a replica's first answer proved
+nothing, and five lagging ones could make a key known again. Each list now has its log sequence, and an omission counts from the least sequence of the confirmation on.
+A false sequence can only hide modes. The lists also have the time until each key's end, which an isolated gateway enforces on its monotonic clock.
+
+What remains is [impossible to fix](bugs/isolated-gateway-keeps-removed-operator.md).

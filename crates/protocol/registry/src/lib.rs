@@ -84,8 +84,8 @@ pub use outcome::{DecisionRecord, EntryError, Outcome};
 pub use peer_cells::PeerCell;
 pub use person::{InvalidPersonError, Person, encode_reason, split_reason};
 pub use protocol::{
-    ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReplicaStatus, Request,
-    Response,
+    ClientRequest, ClientResponse, DiskUsage, Evidence, PeerStatus, ReaderList, ReplicaStatus,
+    Request, Response,
 };
 pub use pruning::{ArchiveEnd, BaseRobotPage};
 pub use query::{

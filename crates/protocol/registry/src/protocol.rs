@@ -1,6 +1,6 @@
 //! Messages between an operator client and a replica. Each is one frame.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use qlease_core::codec::read_bounded_vec;
@@ -16,6 +16,15 @@ use crate::{
     DecisionDigest, DecisionRecord, Query, QueryAnswer, Receipt, ReceiptBatch, Rejection,
     SignedDecision,
 };
+
+/// The keys that may read a gateway's reports.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReaderList {
+    /// The end of the replica's log.
+    pub sequence: u64,
+    /// The fingerprints, each with the milliseconds until the key's end if it has one.
+    pub keys: BTreeMap<Digest, Option<u64>>,
+}
 
 /// A message from a client. Requests are idempotent, and a client may repeat one with the same ID.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,16 +151,16 @@ pub enum Response {
     EpochChanges(Vec<EpochChange>),
     /// The replica cannot serve the request now, for the given cause. The client retries.
     Unavailable(String),
-    /// The fingerprints of the operators' keys.
-    OperatorKeys(BTreeSet<Digest>),
+    /// The operators' keys.
+    OperatorKeys(ReaderList),
     /// The site and key fingerprint of each feed subscription, whether it is served or refused.
     Subscriptions(BTreeSet<(SiteId, Digest)>),
     /// The gateway directory with the replica's signature, if it is newer than the known version.
     SignedDirectory(Option<(GatewayDirectory, Signature)>),
     /// The site's zones with this replica's signature, unless they are too few or not the caller's.
     ZoneTable(Option<ZoneTable>),
-    /// The fingerprints of the gateway keys of the caller's site. Empty if its key is not registered.
-    SiteGatewayKeys(BTreeSet<Digest>),
+    /// The gateway keys of the caller's site. Empty if its key is not registered.
+    SiteGatewayKeys(ReaderList),
     /// The file system of the replica's data directory, once the replica has measured it.
     DiskUsage(Option<DiskUsage>),
     /// The receipts of several requests. See [`ClientRequest::BATCHED_ID_MIN`].

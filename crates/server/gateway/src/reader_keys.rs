@@ -5,15 +5,19 @@
 //! answers has a correct one that omits the key. A removed key therefore loses its confirmation within
 //! that lifetime, whichever replicas lag, lie or are unreachable. No wall clock is involved.
 //!
-//! Operators need to see an outage, so a key that was confirmed stays *known* until a replica that has
-//! listed it omits it. No key is ever added again, so from a correct replica that proves a removal.
+//! Operators need to see an outage, so a key that was confirmed stays *known* until its end, or until a
+//! replica omits it whose log is as long as the shortest of its confirmation. One of those is a correct
+//! replica's, so the log of any correct replica with the removal is that long.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use qlease_core::{Digest, Epoch, MonotonicTime, ReplicaId, TrustBundle};
+use qlease_registry::ReaderList;
 
 const CONFIRMATION_LIFETIME: Duration = Duration::from_secs(2);
+/// Keeps a replica's value from overflowing the monotonic time.
+const REMAINING_DURATION_MAX: Duration = Duration::from_hours(10 * 365 * 24);
 
 /// What a key may read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,14 +35,21 @@ pub(crate) struct KeyList {
     /// The epoch of the bundle that authenticated the replica.
     pub(crate) epoch: Epoch,
     pub(crate) requested_at: MonotonicTime,
-    pub(crate) fingerprints: BTreeSet<Digest>,
+    pub(crate) readers: ReaderList,
+}
+
+/// The least values among the lists that last confirmed a key.
+#[derive(Debug)]
+struct Confirmation {
+    sequence: u64,
+    ends_at: Option<MonotonicTime>,
 }
 
 /// The keys of one kind of reader: operators, or the site's gateways.
 #[derive(Debug, Default)]
 pub(crate) struct ReaderKeys {
     latest_lists: BTreeMap<ReplicaId, KeyList>,
-    known_keys: BTreeSet<Digest>,
+    known_keys: BTreeMap<Digest, Confirmation>,
 }
 
 impl ReaderKeys {
@@ -49,19 +60,17 @@ impl ReaderKeys {
         replica: ReplicaId,
         list: KeyList,
     ) {
-        if let Some(previous) = self.latest_lists.get(&replica) {
-            for removed in previous.fingerprints.difference(&list.fingerprints) {
-                self.known_keys.remove(removed);
-            }
-        }
         self.latest_lists.insert(replica, list);
-        let listed = self
-            .latest_lists
-            .values()
-            .flat_map(|list| &list.fingerprints);
-        let unknown = listed.filter(|key| !self.known_keys.contains(key));
-        let confirmed = unknown.filter(|key| self.is_confirmed(now, bundle, key));
-        self.known_keys.extend(Vec::from_iter(confirmed.copied()));
+        let lists = self.latest_lists.values();
+        let listed = BTreeSet::from_iter(lists.clone().flat_map(|list| list.readers.keys.keys()));
+        let confirmed = (listed.into_iter())
+            .filter_map(|key| Some((*key, self.find_confirmation(now, bundle, key)?)));
+        self.known_keys.extend(Vec::from_iter(confirmed));
+        self.known_keys.retain(|key, confirmation| {
+            lists.clone().all(|KeyList { readers, .. }| {
+                readers.sequence < confirmation.sequence || readers.keys.contains_key(key)
+            })
+        });
     }
 
     pub(crate) fn get_access(
@@ -70,26 +79,42 @@ impl ReaderKeys {
         bundle: &TrustBundle,
         key: &Digest,
     ) -> Access {
-        if self.is_confirmed(now, bundle, key) {
+        let has_not_ended = |known: &Confirmation| known.ends_at.is_none_or(|end| now < end);
+        if self.find_confirmation(now, bundle, key).is_some() {
             Access::Confirmed
-        } else if self.known_keys.contains(key) {
+        } else if self.known_keys.get(key).is_some_and(has_not_ended) {
             Access::Known
         } else {
             Access::Refused
         }
     }
 
-    pub(crate) fn get_known_keys(&self) -> &BTreeSet<Digest> {
-        &self.known_keys
+    pub(crate) fn count_known_keys(&self) -> usize {
+        self.known_keys.len()
     }
 
-    fn is_confirmed(&self, now: MonotonicTime, bundle: &TrustBundle, key: &Digest) -> bool {
-        let confirmations = self.latest_lists.values().filter(|list| {
+    fn find_confirmation(
+        &self,
+        now: MonotonicTime,
+        bundle: &TrustBundle,
+        key: &Digest,
+    ) -> Option<Confirmation> {
+        let lists = self.latest_lists.values().filter(|list| {
             list.epoch == bundle.epoch
                 && now < list.requested_at + CONFIRMATION_LIFETIME
-                && list.fingerprints.contains(key)
+                && list.readers.keys.contains_key(key)
         });
-        confirmations.count() >= bundle.get_quorum_size()
+        if lists.clone().count() < bundle.get_quorum_size() {
+            return None;
+        }
+        let compute_end = |list: &KeyList| {
+            let remaining = Duration::from_millis(list.readers.keys[key]?);
+            Some(list.requested_at + remaining.min(REMAINING_DURATION_MAX))
+        };
+        Some(Confirmation {
+            sequence: lists.clone().map(|list| list.readers.sequence).min()?,
+            ends_at: lists.filter_map(compute_end).min(),
+        })
     }
 }
 
@@ -101,7 +126,8 @@ mod tests {
 
     const KEY: Digest = Digest([1; 32]);
 
-    /// Each character of `answers` is a replica that lists the key (`+`), omits it (`-`) or is silent.
+    /// Each character of `answers` is a replica that lists the key (`+`), omits it (`-`), omits it because
+    /// it lacks the addition (`<`), lists it for another 10 s (`e`) or is silent.
     fn record_answers(
         keys: &mut ReaderKeys,
         bundle: &TrustBundle,
@@ -116,11 +142,21 @@ mod tests {
             let list = KeyList {
                 epoch: bundle.epoch,
                 requested_at: now,
-                fingerprints: (answer == '+').then_some(KEY).into_iter().collect(),
+                readers: create_list(answer),
             };
             keys.record_list(now, bundle, ReplicaId(index), list);
         }
         keys.get_access(now, bundle, &KEY)
+    }
+
+    fn create_list(answer: char) -> ReaderList {
+        let (sequence, keys) = match answer {
+            '<' => (1, [].into()),
+            '+' => (2, [(KEY, None)].into()),
+            'e' => (2, [(KEY, Some(10_000))].into()),
+            _ => (3, [].into()),
+        };
+        ReaderList { sequence, keys }
     }
 
     #[test]
@@ -142,14 +178,23 @@ mod tests {
                 (2000, "++++...", Known),
                 (2001, "....-..", Refused),
             ],
-            // Two replicas lie, and answer last.
+            // Two replicas have the removal first, or lie. The gateway cannot tell which.
             &[
                 (0, "+++++++", Confirmed),
                 (3000, "+++++--", Confirmed),
-                (9000, ".....--", Known),
+                (9000, ".....--", Refused),
             ],
             // Replicas that have yet to apply the addition prove no removal.
-            &[(0, "+++++..", Confirmed), (3000, ".....--", Known)],
+            &[(0, "+++++..", Confirmed), (3000, ".....<<", Known)],
+            &[(0, "+++++<<", Confirmed), (3000, ".....<<", Known)],
+            // A replica proves the removal with its first answer.
+            &[(0, "+++++..", Confirmed), (3000, "......-", Refused)],
+            // The key ends in the outage, although two replicas deny that.
+            &[
+                (0, "++eee..", Confirmed),
+                (9999, "", Known),
+                (10_000, "++.....", Refused),
+            ],
             &[(0, "+++++++", Confirmed), (3_600_000, "--.....", Refused)],
         ] {
             let mut keys = ReaderKeys::default();
@@ -179,7 +224,7 @@ mod tests {
             let list = KeyList {
                 epoch: bundle.epoch,
                 requested_at: MonotonicTime::ZERO,
-                fingerprints: [KEY].into(),
+                readers: create_list('+'),
             };
             keys.record_list(now, &bundle, replica, list);
         }

@@ -130,7 +130,7 @@ impl<S: KeySource> KeyPoll<S> {
     }
 
     pub(super) fn has_known_keys(&self) -> bool {
-        !self.keys.borrow().get_known_keys().is_empty()
+        self.keys.borrow().count_known_keys() > 0
     }
 
     /// Returns the start of the newest pending request.
@@ -164,18 +164,17 @@ impl<S: KeySource> KeyPoll<S> {
             .await;
         let bundle = self.client.get_bundle();
         self.keys.send_modify(|keys| {
-            if let Some(
-                Response::OperatorKeys(fingerprints) | Response::SiteGatewayKeys(fingerprints),
-            ) = response
+            if let Some(Response::OperatorKeys(readers) | Response::SiteGatewayKeys(readers)) =
+                response
             {
-                let previous_count = keys.get_known_keys().len();
+                let previous_count = keys.count_known_keys();
                 let list = KeyList {
                     epoch,
                     requested_at,
-                    fingerprints,
+                    readers,
                 };
                 keys.record_list(read_monotonic_time(), &bundle, replica, list);
-                let key_count = keys.get_known_keys().len();
+                let key_count = keys.count_known_keys();
                 if key_count != previous_count {
                     tracing::info!(request = ?self.request, key_count, "the readers' keys changed");
                 }
@@ -217,7 +216,10 @@ mod tests {
                 Some(&delay_ms) => sleep(Duration::from_millis(delay_ms)).await,
                 None => std::future::pending().await,
             }
-            Some(Response::OperatorKeys([LISTED_KEY].into()))
+            Some(Response::OperatorKeys(qlease_registry::ReaderList {
+                sequence: 1,
+                keys: [(LISTED_KEY, None)].into(),
+            }))
         }
     }
 

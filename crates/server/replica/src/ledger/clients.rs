@@ -16,8 +16,8 @@ use super::activation::check_activation;
 use super::context::Context;
 use super::epochs::Epochs;
 use super::gateways::{
-    Gateways, has_gateway_access, list_itineraries, list_report_readers, read_move_document,
-    read_site_map, sign_zone_table,
+    Gateways, has_gateway_access, list_itineraries, list_report_readers, list_site_gateways,
+    read_move_document, read_site_map, sign_zone_table,
 };
 use super::mempool::{Mempool, Source};
 use super::peers::Peers;
@@ -96,9 +96,7 @@ impl Clients {
             Request::GetItineraryHashes(ids) => Some(list_itineraries(scope.phase, &caller, &ids)),
             Request::GetMoveDocument(hash) => Some(read_move_document(scope.phase, &caller, &hash)),
             Request::GetSiteGatewayKeys => Some(match scope.phase.get_registry() {
-                Some(registry) => {
-                    Response::SiteGatewayKeys(registry.gateway_keys().list_site_keys(&caller))
-                }
+                Some(registry) => Response::SiteGatewayKeys(list_site_gateways(registry, &caller)),
                 None => create_stateless_response(),
             }),
             Request::GetOperatorKeys if has_gateway_access(scope.phase, &caller) => Some(
@@ -131,9 +129,11 @@ impl Clients {
             Request::GetReceipt(digest) => {
                 (!scope.follow_decision(requester, &digest)?).then_some(Response::UnknownDecision)
             }
-            Request::GetOperatorKeys => {
-                Some(Response::OperatorKeys(scope.phase.list_operator_keys()))
-            }
+            Request::GetOperatorKeys => Some(Response::OperatorKeys(list_report_readers(
+                scope.phase,
+                &caller,
+                time,
+            ))),
             Request::SignDirectory { known_version } => Some(scope.sign_directory(known_version)),
             Request::SignDepartures(departures) => Some(scope.sign_departures(&departures)),
             Request::GetSubscriptions => Some(Response::Subscriptions(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
 use qlease_core::{Digest, RobotId, SiteId, WallTime};
-use qlease_registry::{Operator, OperatorLimits, Response};
+use qlease_registry::{Operator, OperatorLimits, ReaderList, Registry, Response};
 
 use super::phase::Phase;
 use crate::ReplicaOptions;
@@ -46,13 +46,9 @@ pub(super) fn has_gateway_access(phase: &Phase, key_hash: &Digest) -> bool {
 }
 
 /// Lists the operators' keys that may read the reports of the gateway with the key `caller` at `time`.
-pub(super) fn list_report_readers(
-    phase: &Phase,
-    caller: &Digest,
-    time: WallTime,
-) -> BTreeSet<Digest> {
+pub(super) fn list_report_readers(phase: &Phase, caller: &Digest, time: WallTime) -> ReaderList {
     let Some(registry) = phase.get_registry() else {
-        return BTreeSet::new();
+        return ReaderList::default();
     };
     let site = registry.gateway_keys().find_site_id(caller);
     let operators = registry.get_configuration().operators.iter();
@@ -62,7 +58,21 @@ pub(super) fn list_report_readers(
                 limits.can_read_site(site)
             })
     });
-    readers.map(|(key, _)| *key).collect()
+    let compute_remaining_ms = |end: WallTime| end.0 - time.0;
+    let keys = readers.map(|(key, operator)| (*key, operator.limits.end.map(compute_remaining_ms)));
+    ReaderList {
+        sequence: registry.log_head().sequence,
+        keys: keys.collect(),
+    }
+}
+
+/// Lists the keys of the gateways that share a site with the key `caller`.
+pub(super) fn list_site_gateways(registry: &Registry, caller: &Digest) -> ReaderList {
+    let keys = registry.gateway_keys().list_site_keys(caller).into_iter();
+    ReaderList {
+        sequence: registry.log_head().sequence,
+        keys: keys.map(|key| (key, None)).collect(),
+    }
 }
 
 pub(super) fn read_site_map(phase: &Phase, caller: &Digest, site: SiteId) -> Response {

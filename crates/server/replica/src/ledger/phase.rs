@@ -1,9 +1,7 @@
 //! Whether the replica has a log, and the log if it has.
 
-use std::collections::BTreeSet;
-
 use qlease_consensus::CommittedBlock;
-use qlease_core::{Digest, Height};
+use qlease_core::Height;
 use qlease_registry::Registry;
 
 use super::state::State;
@@ -48,13 +46,5 @@ impl Phase {
 
     pub(super) fn get_height(&self) -> Height {
         self.get_log().map_or(Height(0), |log| log.state.tip.height)
-    }
-
-    pub(super) fn list_operator_keys(&self) -> BTreeSet<Digest> {
-        self.get_registry()
-            .into_iter()
-            .flat_map(|registry| registry.get_configuration().operators.keys())
-            .copied()
-            .collect()
     }
 }
