@@ -185,7 +185,8 @@ def test_retirement_by_id_is_saved_for_a_cut_cell(fleet: Cells) -> None:
     north, south = fleet["north"], fleet["south"]
     fleet.submit_change("robot revoke n-2 s-2")
     south.cut_wan()
-    assert get_exit_code(fleet, f"robot retire n-1 s-2 {SHORT_CHANGE}") == 2
+    result = fleet.run_qlease(f"robot retire n-1 s-2 {SHORT_CHANGE}", check=False)
+    assert result.returncode == 3 and "active robot" in result.stderr, result
     assert get_exit_code(fleet, f"robot retire s-1 {SHORT_CHANGE}") == 5
     assert get_exit_code(fleet, f"robot retire n-2 s-2 {SHORT_CHANGE}") == 5
     assert north.get_robot_statuses() == {"n-1": "active", "n-2": "retired", "n-3": "active"}

@@ -241,7 +241,7 @@ def test_delayed_activation_does_not_apply_after_the_reconciliation(sandbox: San
     north, south = cells["north"], cells["south"]
     south.import_robots(["amr"])
     south.run_qlease("backup create --out south.archive")
-    move = cells.start_change("robot move amr --to-site north --to-zone dock --timeout 300")
+    move = cells.start_change("robot move amr --to-site north --to-zone dock")
     # The client then only waits for the end of the leases.
     wait_until(
         lambda: "itinerary" in north.run_qlease("audit list").stdout, "the stored itinerary", 60

@@ -166,6 +166,10 @@ pub enum InputError {
     )]
     UnknownArrivalSite,
     #[error(
+        "robots of this cell have changed in other cells during each reading; repeat the command"
+    )]
+    ConcurrentMoves,
+    #[error(
         "a cell has registered cluster {0}, which is not in the configuration; use that of all cells, or if the cluster no longer exists, pass --skip-cluster {0}"
     )]
     UnconfiguredPeer(qlease_core::ClusterId),

@@ -17,6 +17,9 @@ use serde::Serialize;
 use super::{Fleet, collect_results};
 use crate::{Client, ClientError, EntryResult, InputError};
 
+/// Most readings of the other cells. A move takes about 5 s, and a reading much less.
+const READ_COUNT_MAX: usize = 8;
+
 /// One robot whose move the restored cell has lost.
 #[derive(Clone, Debug, Serialize)]
 pub struct LostMove {
@@ -82,12 +85,8 @@ impl Fleet {
             .into_iter()
             .flat_map(|(_, ids)| ids);
         let ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(departed_ids)));
-        let read_details = |other| Client::read_stored_details(other, ids.clone());
         let (mut moved, mut versions) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for (cell, robots) in collect_results(&self.other_cells, read_details, |_, _| None)
-            .await
-            .require_all()?
-        {
+        for (cell, robots) in self.read_consistent_details(&ids).await? {
             let cell_versions = (robots.iter())
                 .filter(|(_, details)| details.record.version > 0)
                 .map(|(id, details)| (id.clone(), details.record.version));
@@ -183,6 +182,32 @@ impl Fleet {
             }
         }
         Ok(moves)
+    }
+
+    /// Reads `ids` in each other cell until two consecutive readings agree about every move. One reading
+    /// can find a robot that moves there and back as incoming in both cells, and so miss its owner.
+    async fn read_consistent_details(
+        &self,
+        ids: &[RobotId],
+    ) -> Result<Vec<(Client, Vec<(RobotId, RobotDetails)>)>, ClientError> {
+        let mut previous_versions = None;
+        for _ in 0..READ_COUNT_MAX {
+            let read_details = |other| Client::read_stored_details(other, ids.to_vec());
+            let results = collect_results(&self.other_cells, read_details, |_, _| None).await;
+            let reading = results.require_all()?;
+            let mut versions = BTreeMap::new();
+            for (cell, robots) in &reading {
+                let moved = (robots.iter()).filter(|(_, details)| details.facts.transfer.is_some());
+                versions.extend(moved.map(|(id, details)| {
+                    ((cell.get_cluster_id(), id.clone()), details.record.version)
+                }));
+            }
+            if previous_versions.as_ref() == Some(&versions) {
+                return Ok(reading);
+            }
+            previous_versions = Some(versions);
+        }
+        Err(InputError::ConcurrentMoves.into())
     }
 
     /// Maps the present and the former cluster IDs of the unselected cells to their names. Fails if the
