@@ -108,17 +108,21 @@ def test_output_is_written_to_a_mounted_file(
     assert Path("bundle.toml").read_text() == bundle
 
 
+@pytest.mark.parametrize("command", ["robot export", "backup create"])
 @pytest.mark.parametrize(("error", "exit_code"), [("EINVAL", 0), ("EOPNOTSUPP", 0), ("EIO", 1)])
 def test_only_an_unsupported_directory_sync_is_a_warning(
-    shared_cluster: Cluster, error: str, exit_code: int
+    shared_cluster: Cluster, error: str, exit_code: int, command: str
 ) -> None:
-    share = Path(error).resolve()
+    share = Path(f"{error}-{command.split()[0]}").resolve()
     share.mkdir()
     result = run_command(
-        *("strace", "-f", "-o", os.devnull, "-P", share, f"-einject=fsync:error={error}"),
-        *(shared_cluster.program, "robot", "export", "--out", share / "robots.csv"),
+        *("strace", "-f", "-o", os.devnull, "-P", share, f"-einject=fsync,fdatasync:error={error}"),
+        *(shared_cluster.program, *command.split(), "--out", share / "output"),
         check=False,
         environment=shared_cluster.environment,
     )
     assert result.returncode == exit_code, result.stderr
     assert ("cannot sync the directory" in result.stderr) == (exit_code == 0)
+    if command == "backup create" and exit_code == 0:
+        bundle_option = f"--trust-bundle={shared_cluster.trust_bundle_file}"
+        shared_cluster.run_qlease("backup verify", share / "output", bundle_option)
