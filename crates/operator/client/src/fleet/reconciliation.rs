@@ -110,28 +110,10 @@ impl Fleet {
             .await?
         {
             let records = &moved[&id];
-            // The move between two other cells is unfinished, or its target was restored too.
-            let lacks_activation = |source: &&MovedRecord| {
-                let Transfer {
-                    peer,
-                    target_version,
-                    ..
-                } = source.transfer;
-                let is_incoming = |target: &MovedRecord| {
-                    target.details.record.status == RobotStatus::Incoming
-                        && target.transfer.id == source.transfer.id
-                };
-                source.has_departed()
-                    && cell_names.get(&peer).is_some_and(|name| {
-                        versions[name].get(&id).copied().unwrap_or(0) <= target_version
-                            || records.iter().any(is_incoming)
-                    })
-            };
-            let owners = Vec::from_iter(
-                (records.iter())
-                    .filter(|other| !other.details.record.status.is_of_transfer())
-                    .chain(records.iter().filter(lacks_activation)),
-            );
+            let owners = list_owners(records, |cluster_id| {
+                let cell_versions = &versions[cell_names.get(&cluster_id)?];
+                Some(cell_versions.get(&id).copied().unwrap_or(0))
+            });
             let create_move = |kind, other: &MovedRecord, actions| LostMove {
                 id: id.clone(),
                 kind,
@@ -378,6 +360,26 @@ impl Client {
             (None, _) => Err(InputError::UnknownArrivalSite.into()),
         }
     }
+}
+
+/// Lists the `records` of one ID whose cells own a robot, and then those whose target lacks its activation:
+/// that move is unfinished, or the target was restored too. `find_version` gives the ID's version in another cell.
+fn list_owners(
+    records: &[MovedRecord],
+    find_version: impl Fn(ClusterId) -> Option<u64>,
+) -> Vec<&MovedRecord> {
+    let lacks_activation = |source: &&MovedRecord| {
+        let is_incoming = |target: &MovedRecord| {
+            target.details.record.status == RobotStatus::Incoming
+                && target.transfer.id == source.transfer.id
+        };
+        source.has_departed()
+            && find_version(source.transfer.peer).is_some_and(|version| {
+                version <= source.transfer.target_version || records.iter().any(is_incoming)
+            })
+    };
+    let owners = (records.iter()).filter(|other| !other.details.record.status.is_of_transfer());
+    Vec::from_iter(owners.chain(records.iter().filter(lacks_activation)))
 }
 
 /// Returns whether `owner` has the robot that the restored cell has as `own`. It can also be a duplicate of
