@@ -202,7 +202,11 @@ def test_replica_refuses_a_damaged_genesis_file_and_is_initialized_afterwards(
     cluster.import_robots(["amr-1"])
     cluster.run_qlease("backup create --out backup")
     kill_replicas(cluster)
-    options = ["--single-cluster", "--backup=backup", f"--backup-trust-bundle={cluster.trust_bundle_file}"]
+    options = [
+        "--single-cluster",
+        "--backup=backup",
+        f"--backup-trust-bundle={cluster.trust_bundle_file}",
+    ]
     second = Cluster(cluster.sandbox, "second", init_options=options)
     replica, genesis_file = second.replicas[0], second.directory / "genesis.bin"
     shutil.rmtree(replica.directory / "data")
