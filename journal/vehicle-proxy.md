@@ -11,13 +11,14 @@ P6 needs the time of a position to within tens of milliseconds, and a vehicle's 
 
 | Option | Outcome |
 |---|---|
-| The timestamp | A clock that is ahead hides an equal delay. It remains for MassRobotics, which has no way to ask. |
+| The timestamp | A clock that is ahead hides an equal delay. An operator can choose it with `clock_error_ms`. |
 | The arrival | A queue in the vehicle or the broker makes an old position look new. |
 | The least observed difference between the two | Finds a delay that begins, but not one that was always there. |
 | **A `stateRequest` with a random ID** | The state that lists it was created after the request left, which bounds the offset. The arrival is the other end. |
 
 The price is one action in the vehicle's state every two to eight minutes, from a drift bound of 200 ppm. The 500 ppm of agents would need one a minute.
-A forward step of the clock that coincides with an equal delay goes unnoticed until the second next request.
+A forward step of the clock that coincides with an equal delay first [went unnoticed](bugs/proxy-clock-step-hides-delay.md) for minutes. Now a gap between timestamps
+that exceeds their decaying maximum by 300 ms causes a request. A fixed threshold would cause one for each position of a 1 Hz vehicle.
 
 The interval's width could have been added to the position's sigma, where the gate multiplies it by 5 / 1.8. Instead the proxy stamps the interval's end and
 adds its width to each [echo](pose-clock.md). The receiver's matcher then takes its exact worst case, and the wire format is unchanged.
@@ -79,7 +80,27 @@ Two proxied vehicles need no proofs from each other. Their poses have a neighbou
 
 The standard prescribes WebSocket, at most one report a second, and no authentication. A password table in the proxy would duplicate the broker's, and a standby would
 miss the reports. So the proxy opens a broker session with each vehicle's own credentials and republishes. The standard's repository has no licence, so its schema is not
-copied here. The mock vehicle's report was validated once against that of commit f9357a42. VDA 5050's tag 2.0.0 has no licence either, and the virtual robot of vda-5050-lib validates that version.
+copied here. The tests take its path from `MASSROBOTICS_SCHEMA_FILE`, and pass with that of commit f9357a42. VDA 5050's tag 2.0.0 has no licence either, and the virtual robot of vda-5050-lib validates that version.
+
+No message of that standard answers the proxy, so nothing tells a delay from a clock that is behind.
+
+| Option | Outcome |
+|---|---|
+| Assume 20 ms | Lost: [a clock that is ahead hid a delay](bugs/proxy-trusts-massrobotics-clock.md). |
+| WebSocket pings | Not built. A pong has no timestamp, and a library sends it ahead of the reports that wait in the vehicle. Reports that come by MQTT have none. |
+| **Vouch only with a declared `clock_error_ms`** | Chosen. Such a vehicle needs an entry for its `planarDatum` anyway. |
+
+## Ended grants
+
+No block marks an end, and the proxy never lifts a pause, so a wrong one stops a vehicle until a person resumes it.
+
+| Source of the end | Outcome |
+|---|---|
+| The proxy's clock | A wrong clock would pause every vehicle that has an end. |
+| The robot core's verdict | A standby, a silent vehicle and a robot with an agent have no running core. |
+| **The median of a quorum's clocks** | Chosen. It is read every 10 s while an end is pending, and when that is due. |
+
+The proxy then catches up with the log before it pauses, because an extension may have committed while it was cut off.
 
 ## What changed from the bridge
 

@@ -6,6 +6,7 @@ global:
 
 rule_files:
   - alerts.yml
+  - proxy-alerts.yml
 
 scrape_configs:
   - job_name: qlease-replica
@@ -25,4 +26,11 @@ scrape_configs:
     authorization: { credentials_file: qlease.token }
     static_configs:
       - targets: [north-a.example:7501, north-b.example:7501]
+        labels: { site: north }
+  # Only for a site with qlease-vda5050.
+  - job_name: qlease-proxy
+    scheme: https
+    authorization: { credentials_file: qlease.token }
+    static_configs:
+      - targets: [north-broker.example:7601]
         labels: { site: north }

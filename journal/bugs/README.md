@@ -25,7 +25,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (416)
+## Fixed (424)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -265,7 +265,15 @@ mechanism or the release that had it is gone.
 - [The playbooks ignore a cluster's signature suite](playbook-resets-signature-suite.md)
 - [Both copies of a replica's progress share one disk block](progress-copies-share-a-block.md)
 - [A faulty proposer filled every disk with padding](proposer-pads-blocks.md)
+- [A step of a vehicle's clock hid an equal delay](proxy-clock-step-hides-delay.md)
+- [The proxy vouched for a position that its vehicle doubted](proxy-ignores-declared-position-error.md)
+- [The advisory limit ignored the end of an admission](proxy-ignores-ended-admission.md)
+- [A flood of empty messages was neither limited nor reported](proxy-misses-empty-flood.md)
+- [A retained message of another version kept a vehicle untrusted](proxy-mixes-connection-states.md)
+- [A pause waited for a state or a scan](proxy-pause-waits-for-state.md)
 - [The shared console got no refresh token from some providers](proxy-requests-no-refresh-token.md)
+- [The proxy stayed in the former cell of a moved site](proxy-stays-in-former-cell.md)
+- [The proxy trusted every MassRobotics clock](proxy-trusts-massrobotics-clock.md)
 - [A quick restart of an agent loses a contact without a gap](quick-restart-hides-lost-contact.md)
 - [An idle thin uplink counted as fast](quiet-thin-uplink-counts-as-fast.md)
 - [A quoted cell between two line breaks revokes the robot that it mentions](quoted-cell-read-as-ditto-marks.md)

@@ -15,12 +15,13 @@ from websockets.exceptions import ConnectionClosed
 
 from .harness import Cluster, Console, assert_holds, run_command, wait_until
 from .harness.proxied import (
-    PLANAR_DATUM,
+    MASSROBOTICS_SETTINGS,
     MassRoboticsVehicle,
     MockVehicle,
     ProxiedSite,
     WebSocketVehicle,
     read_boot_time,
+    set_map,
 )
 from .harness.vda5050 import PASSWORD, import_vehicles, start_virtual_robot
 
@@ -37,11 +38,11 @@ def test_moving_vehicles_of_each_protocol_join_and_are_trusted(site: Cluster) ->
     ]
     for vehicle, offset_s in zip(vehicles, [0, -86_400 * 365 * 20, 3600.5], strict=True):
         vehicle.clock_offset_s = offset_s
-        vehicle.validate_messages()
     vehicles.append(MassRoboticsVehicle(site.sandbox, UUID, "", 3.5))
     for vehicle in vehicles:
         vehicle.speed_m_s, vehicle.start_time_s = 1.5, vehicles[0].start_time_s
-    Path("types.toml").write_text(f'["acme/0d"]\nmap_ids."{PLANAR_DATUM}" = "floor-1"\n')
+        vehicle.validate_messages()
+    Path("types.toml").write_text(f'["acme/0d"]\n{MASSROBOTICS_SETTINGS}')
     warehouse.start_proxy("--massrobotics-prefix=massrobotics", "--vehicle-file=types.toml")
     warehouse.wait_for_reason("v21", "not_enrolled")
     assert [match["reason"] for match in warehouse.match_vehicles(*vehicles)] == ["unmatched"] * 4
@@ -90,7 +91,7 @@ def test_massrobotics_vehicle_needs_its_own_password_at_the_websocket_port(site:
         " -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.pem"
     )
     Path("both.pem").write_text(Path("tls.key").read_text() + Path("tls.pem").read_text())
-    Path("types.toml").write_text(f'[acme]\nmap_ids."{PLANAR_DATUM}" = "floor-1"\n')
+    Path("types.toml").write_text(f"[acme]\n{MASSROBOTICS_SETTINGS}")
     warehouse, context = (
         ProxiedSite(site, [UUID, "other"]),
         ssl.create_default_context(cafile="tls.pem"),
@@ -260,16 +261,7 @@ def test_faulty_vehicle_and_broker_restart_affect_no_other_vehicle(site: Cluster
 
 
 def test_missing_zone_and_lost_quorum_limit_a_vehicle_but_pause_none(site: Cluster) -> None:
-    zones = [
-        {
-            "zoneId": name,
-            "zoneType": "RELEASE",
-            "vertices": [{"x": left + x, "y": y} for x, y in [(0, -5), (10, -5), (10, 5), (0, 5)]],
-        }
-        for name, left in [("dock", -5), ("aisle", 5)]
-    ]
-    Path("map.json").write_text(json.dumps({"mapId": "floor-1", "zoneSetId": "a", "zones": zones}))
-    site.submit_change("site set-map north map.json")
+    set_map(site)
     site.submit_change("site set-policy north --conservative-speed-m-s 0.4")
     warehouse = ProxiedSite(site, ["17"])
     vehicle, proxy = MockVehicle(site.sandbox, "17", "3.0.0", 0), warehouse.start_proxy()
@@ -317,19 +309,24 @@ def test_vehicle_with_a_robot_of_its_own_gets_no_second_identity(site: Cluster) 
     assert_holds(lambda: retired.paused_at_s is None, "the successor is not paused", 2)
 
 
-def test_ended_grant_limits_a_vehicle_but_does_not_pause_it(site: Cluster) -> None:
+def test_ended_grant_limits_and_pauses_a_vehicle(site: Cluster) -> None:
     warehouse, vehicle = ProxiedSite(site, ["17"]), MockVehicle(site.sandbox, "17", "2.1.0", 0)
-    warehouse.start_proxy()
+    proxy = warehouse.start_proxy()
     warehouse.admit_vehicles(vehicle)
-    site.submit_change("robot set-end acme.17 --until 5s")
+    end_s = read_boot_time() + 5
+    site.submit_change("robot set-end acme.17 --until 6s")
     warehouse.wait_for_reason("17", "grant_ended")
     wait_until(lambda: not warehouse.is_trusted(vehicle), "the trust ends")
-    assert_holds(
-        lambda: vehicle.paused_at_s is None and not warehouse.is_trusted(vehicle), "it lasts", 2
-    )
+    proxy.wait_for_log("acme/17 reports paused=true")
+    assert vehicle.paused_at_s and vehicle.paused_at_s > end_s
+    assert_holds(lambda: not warehouse.is_trusted(vehicle), "the distrust lasts", 2)
+    assert warehouse.get_advisory("17")["reason"] == "grant_ended"
     site.submit_change("robot set-end acme.17 --until never")
     warehouse.wait_for_reason("17", None)
     wait_until(lambda: warehouse.is_trusted(vehicle), "the vehicle is trusted again")
+    vehicle.paused_at_s = None
+    vehicle.queue_message("state", vehicle.create_state())
+    assert_holds(lambda: vehicle.paused_at_s is None, "the extension ends the pause", 2)
 
 
 def test_labelled_robot_is_taken_over_and_outlasts_a_key_rotation(site: Cluster) -> None:

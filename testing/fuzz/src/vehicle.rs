@@ -34,9 +34,13 @@ pub(crate) fn check_message(input: &[u8]) -> bool {
         .flatten()
         .flat_map(|report| [(report, None), (report, Some(20))])
     {
-        let mut tracker = PositionTracker::new(VehicleSettings::default(), 0);
+        let settings = VehicleSettings {
+            clock_error_ms,
+            ..VehicleSettings::default()
+        };
+        let mut tracker = PositionTracker::new(settings, 0);
         for _ in 0..3 {
-            tracker.handle_report(NOW, report.clone(), clock_error_ms);
+            tracker.handle_report(NOW, report.clone());
             if let Some(action) = tracker.poll_request(NOW.monotonic) {
                 let mut state = fields.clone();
                 state.insert("actionId".into(), action.action_id.into());
@@ -55,8 +59,8 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
     let bodies = [
         r#""paused":true,"actionStates":[{"actionId":"a","actionStatus":"FAILED"}],"velocity":{"vx":1,"omega":NaN}"#,
         r#""agvPosition":{"x":1.5,"y":2,"theta":0.1,"mapId":"a","positionInitialized":true},"velocity":{"vx":1,"vy":0}"#,
-        r#""mobileRobotPosition":{"x":1,"y":2e3,"theta":3,"mapId":"a","localized":true},"velocity":{"vx":-1}"#,
-        r#""operationalState":"idle","velocity":{"linear":1},"location":{"x":1,"y":2,"planarDatum":"a","angle":{"x":0,"y":0,"z":0,"w":1}}"#,
+        r#""mobileRobotPosition":{"x":1,"y":2e3,"theta":3,"mapId":"a","localized":true,"deviationRange":0.1,"localizationScore":0.5},"velocity":{"vx":-1}"#,
+        r#""operationalState":"idle","errorCodes":["Robot Stuck"],"velocity":{"linear":1},"location":{"x":1,"y":2,"planarDatum":"a","angle":{"x":0,"y":0,"z":0,"w":1}}"#,
     ];
     let format_message =
         |body| format!(r#"{{"timestamp":"2027-01-15T08:00:00.00Z",{body}}}"#).into();

@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import threading
 import time
 from collections import deque
@@ -12,6 +13,7 @@ from pathlib import Path
 from ssl import SSLContext
 from typing import Any
 
+from jsonschema import Draft202012Validator
 from paho.mqtt.client import Client, MQTTMessage
 from paho.mqtt.enums import CallbackAPIVersion
 from websockets.exceptions import ConnectionClosed
@@ -27,6 +29,8 @@ from .vda5050 import PASSWORD, Observer, get_topic_prefix, load_validator, start
 POSITION_INTERVAL_S = 0.2
 STEP_INTERVAL_S = 0.005
 PLANAR_DATUM = "7b1f0a52-3c0e-4d7a-9a51-0f6d2c1e8b44"
+# The vehicle file's lines for a MassRobotics vehicle.
+MASSROBOTICS_SETTINGS = f'clock_error_ms = 20\nmap_ids."{PLANAR_DATUM}" = "floor-1"\n'
 ACL_FILE = REPOSITORY / "deploy/mosquitto/access-rules"
 
 Message = dict[str, Any]
@@ -34,6 +38,20 @@ Message = dict[str, Any]
 
 def read_boot_time() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def set_map(site: Cluster) -> None:
+    """Gives north the zone dock from x = -5 to 5, and the zone aisle from there to 15."""
+    zones = [
+        {
+            "zoneId": name,
+            "zoneType": "RELEASE",
+            "vertices": [{"x": left + x, "y": y} for x, y in [(0, -5), (10, -5), (10, 5), (0, 5)]],
+        }
+        for name, left in [("dock", -5), ("aisle", 5)]
+    ]
+    Path("map.json").write_text(json.dumps({"mapId": "floor-1", "zoneSetId": "a", "zones": zones}))
+    site.submit_change("site set-map north map.json")
 
 
 class MockVehicle:
@@ -49,6 +67,7 @@ class MockVehicle:
         self.start_x, self.speed_m_s, self.start_time_s = x, 0.0, read_boot_time()
         self.clock_offset_s, self.delay_s = 0.0, 0.0
         self.is_reporting, self.is_localised, self.is_retaining = True, True, False
+        self.position_fields: Message = {}
         self.paused_at_s: float | None = None
         self.action_states: list[Message] = []
         self.queue: deque[tuple[float, str, str]] = deque()
@@ -85,6 +104,7 @@ class MockVehicle:
     def create_visualization(self) -> Message:
         header = self.create_header()
         position = {"x": self.get_x(read_boot_time()), "y": 0, "theta": 1.5707, "mapId": "floor-1"}
+        position |= self.position_fields
         velocity = {"velocity": {"vx": 0, "vy": -self.speed_m_s, "omega": 0}}
         if self.version.startswith("2."):
             position["positionInitialized"] = self.is_localised
@@ -119,6 +139,9 @@ class MockVehicle:
 
     def handle_actions(self, _client: Client, _userdata: object, message: MQTTMessage) -> None:
         for action in json.loads(message.payload)["actions"]:
+            # A retransmission of version 2.0 may have only `actionName`.
+            if "actionType" not in action:
+                continue
             if action["actionType"] == "startPause" and self.paused_at_s is None:
                 self.paused_at_s = read_boot_time()
             self.action_states.append({"actionId": action["actionId"], "actionStatus": "FINISHED"})
@@ -158,7 +181,20 @@ class MassRoboticsVehicle(MockVehicle):
         report: Message = {"uuid": self.serial_number, "timestamp": self.format_timestamp()}
         location = {"x": self.get_x(read_boot_time()), "y": 0, "planarDatum": PLANAR_DATUM}
         report |= {"location": location | {"angle": angle}, "velocity": {"linear": -self.speed_m_s}}
+        report |= self.position_fields
         return report | {"operationalState": "navigating" if self.is_localised else "offline"}
+
+    def create_identity_report(self) -> Message:
+        report: Message = {"uuid": self.serial_number, "timestamp": self.format_timestamp()}
+        report |= {"manufacturerName": "acme", "robotModel": "mock", "robotSerialNumber": "1"}
+        return report | {"baseRobotEnvelope": {"x": 0.7, "y": 0.7}}
+
+    def validate_messages(self) -> None:
+        """Needs the standard's schema, which has no licence; see schemas/README.md."""
+        if schema_file := os.environ.get("MASSROBOTICS_SCHEMA_FILE"):
+            validator = Draft202012Validator(json.loads(Path(schema_file).read_text()))
+            validator.validate(self.create_identity_report())
+            validator.validate(self.create_status_report())
 
     def queue_position(self) -> None:
         self.queue_message("statusReport", self.create_status_report())
@@ -172,7 +208,7 @@ class WebSocketVehicle(MassRoboticsVehicle):
     def connect_socket(self, url: str, context: SSLContext) -> None:
         socket = self.sandbox.enter_context(connect(url, ssl=context, proxy=None))
         socket.send("not JSON")
-        socket.send(json.dumps({"uuid": self.serial_number, "manufacturerName": "acme"}))
+        socket.send(json.dumps(self.create_identity_report()))
         self.socket = socket
 
     def send_message(self, subtopic: str, text: str) -> None:

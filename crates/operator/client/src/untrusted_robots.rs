@@ -2,7 +2,8 @@
 //!
 //! The client mirrors the robots that are or were in the site, and after each decision asks only for
 //! those that have changed. Three loops fill the mirror, so that nothing delays a revocation: one for
-//! the site's revoked robots, one for the others, and one for those whose past only the log has.
+//! the site's revoked robots, one for the others, and one for those whose past only the log has. A fourth
+//! compares the ends of grants with the replicas' clocks.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -10,12 +11,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::{Digest, RobotId, SiteId};
+use qlease_core::{Digest, RobotId, SiteId, WallTime};
 use qlease_registry::{
     Labels, Query, QueryResult, RobotFilter, RobotStatus, SiteRelation, SiteRobot, SiteRobotQuery,
 };
 use tokio::sync::{Notify, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::read::read_result;
 use crate::robot_details::DetailScope;
@@ -28,12 +29,17 @@ const HINTED_POLL_COUNT: u32 = 12;
 /// Hints are untrusted, so they add on average one read a second, and at most 50 at once.
 const HINTED_POLL_COST: Duration = Duration::from_secs(1);
 const HINTED_POLL_BURST: Duration = Duration::from_secs(50);
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(5);
+/// While a grant has an end, the replicas' clocks are read this often, and when that end is due.
+const CLOCK_READ_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The robots that are revoked in a site, or that left it by their retirement or while revoked.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct UntrustedRobots {
     /// Whether the list has every robot yet.
     pub is_complete: bool,
+    /// Whether the last read has failed, so that a revocation may be missing.
+    pub is_stale: bool,
     /// The robots in ID order.
     pub robots: Vec<UntrustedRobot>,
     /// The active robots that are or were in the site, and are proxied or have the labels, in ID order.
@@ -51,6 +57,8 @@ pub struct ActiveRobot {
     pub labels: Option<Labels>,
     /// The hash of its key, if it is a proxied vehicle of the site.
     pub proxied_key_hash: Option<Digest>,
+    /// Whether a quorum has shown that its grant in the site has ended.
+    pub has_ended: bool,
 }
 
 /// One of the [`UntrustedRobots`].
@@ -62,6 +70,8 @@ pub struct UntrustedRobot {
     pub has_left: bool,
     /// The labels that identify its hardware, if it has all of them.
     pub labels: Option<Labels>,
+    /// Whether it is a proxied vehicle of the site.
+    pub is_proxied: bool,
     /// If it has left: an active robot with the same `labels` that is or was in the site.
     pub successor_id: Option<RobotId>,
 }
@@ -81,8 +91,14 @@ struct MirrorState {
     unresolved: BTreeMap<RobotId, SiteRobot>,
     /// The robots whose relation came from the log, so that the replicas may not list their changes.
     resolved_ids: BTreeSet<RobotId>,
+    /// The end that each robot had when the replicas' clocks had passed it.
+    passed_ends: BTreeMap<RobotId, WallTime>,
     /// Whether each loop has finished once.
     has_finished: [bool; 3],
+    /// Whether the last read of each loop has failed.
+    has_failed: [bool; 3],
+    has_head_failed: bool,
+    error_logged_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -112,23 +128,33 @@ impl Client {
         };
         let [head, others, unused] = [(); 3].map(|()| watch::Sender::new(None));
         tokio::select! {
-            never = self.poll_log_head(hints, &head) => never,
+            never = mirror.poll_log_head(hints, &head) => never,
+            never = mirror.follow_ends(others.subscribe()) => never,
             never = mirror.follow_part(MirrorPart::RevokedMembers, head.subscribe(), &unused) => never,
             never = mirror.follow_part(MirrorPart::Others, head.subscribe(), &others) => never,
             never = mirror.follow_part(MirrorPart::Logged, others.subscribe(), &unused) => never,
         }
     }
+}
 
+impl SiteMirror<'_> {
     async fn poll_log_head(&self, hints: &Notify, head: &watch::Sender<Option<u64>>) -> Infallible {
         let (mut budget, mut hinted_count) = (TokenBucket::default(), 0);
         loop {
-            match self.get_replicated_log_head().await {
+            let result = self.client.get_replicated_log_head().await;
+            let has_failed = result.is_err();
+            if std::mem::replace(&mut self.state.borrow_mut().has_head_failed, has_failed)
+                != has_failed
+            {
+                self.publish_list();
+            }
+            match result {
                 Ok(new_head) => {
                     if head.send_replace(Some(new_head.sequence)) != Some(new_head.sequence) {
                         hinted_count = 0;
                     }
                 }
-                Err(error) => tracing::warn!(%error, "cannot read revocations"),
+                Err(error) => self.log_error(&error),
             }
             let now = qlease_clock::read_monotonic_time();
             if !budget.try_charge_cost(now, Duration::ZERO, HINTED_POLL_BURST) {
@@ -146,9 +172,40 @@ impl Client {
             budget.charge_cost(now, HINTED_POLL_COST);
         }
     }
-}
 
-impl SiteMirror<'_> {
+    /// Marks the robots whose end a quorum's clocks have passed. This host's clock may be wrong, and
+    /// decides only when to ask. `progress` is the sequence up to which the mirror has active robots.
+    async fn follow_ends(&self, mut progress: watch::Receiver<Option<u64>>) -> Infallible {
+        let mut reading: Option<(WallTime, Instant)> = None;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let Some(next_end) = self
+                .state
+                .borrow()
+                .iter_pending_ends()
+                .map(|(_, end)| end)
+                .min()
+            else {
+                continue;
+            };
+            if reading.is_some_and(|(time, read_at)| {
+                read_at.elapsed() < CLOCK_READ_INTERVAL && time + read_at.elapsed() < next_end
+            }) {
+                continue;
+            }
+            reading = (self.client.read_cluster_time().await).map(|time| (time, Instant::now()));
+            // The mirror must first have each extension that committed before that time.
+            if let Some((time, _)) = reading.filter(|(time, _)| next_end <= *time)
+                && let Ok(head) = self.client.get_replicated_log_head().await
+            {
+                let is_current = |sequence: &Option<u64>| *sequence >= Some(head.sequence);
+                drop(progress.wait_for(is_current).await);
+                self.state.borrow_mut().mark_ends(time);
+                self.publish_list();
+            }
+        }
+    }
+
     /// Updates `part` whenever the sequence in `target` grows, and then sets `progress` to it.
     async fn follow_part(
         &self,
@@ -165,8 +222,9 @@ impl SiteMirror<'_> {
                 MirrorPart::Others => self.read_changes(known.unwrap_or(0), false).await,
                 MirrorPart::Logged => self.read_logged_robots().await,
             };
+            self.state.borrow_mut().has_failed[part as usize] = result.is_err();
             if let Err(error) = result {
-                tracing::warn!(%error, "cannot read revocations");
+                self.log_error(&error);
                 self.publish_list();
                 tokio::time::sleep(POLL_INTERVAL).await;
                 continue;
@@ -292,6 +350,14 @@ impl SiteMirror<'_> {
         Ok(robots)
     }
 
+    fn log_error(&self, error: &ClientError) {
+        let logged_at = &mut self.state.borrow_mut().error_logged_at;
+        if logged_at.is_none_or(|time| time.elapsed() >= ERROR_LOG_INTERVAL) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!(%error, "cannot read revocations");
+        }
+    }
+
     fn publish_list(&self) {
         let state = self.state.borrow();
         let successors = state.robots.iter().filter(|(_, robot)| {
@@ -302,6 +368,7 @@ impl SiteMirror<'_> {
             has_left: robot.relation != Some(SiteRelation::Member),
             labels: self.select_labels(robot),
             proxied_key_hash: robot.proxied_key_hash,
+            has_ended: state.has_ended(id, robot),
         });
         let active_robots = active_robots
             .filter(|robot| robot.labels.is_some() || robot.proxied_key_hash.is_some())
@@ -322,11 +389,13 @@ impl SiteMirror<'_> {
                 id: id.clone(),
                 has_left,
                 labels,
+                is_proxied: robot.proxied_key_hash.is_some(),
                 successor_id,
             })
         });
         self.output.send_replace(UntrustedRobots {
             is_complete: state.has_finished == [true; 3],
+            is_stale: state.has_head_failed || state.has_failed.contains(&true),
             robots: robots.collect(),
             active_robots,
         });
@@ -343,6 +412,22 @@ impl SiteMirror<'_> {
 }
 
 impl MirrorState {
+    fn has_ended(&self, robot_id: &RobotId, robot: &SiteRobot) -> bool {
+        robot.end.is_some() && self.passed_ends.get(robot_id) == robot.end.as_ref()
+    }
+
+    fn iter_pending_ends(&self) -> impl Iterator<Item = (&RobotId, WallTime)> {
+        let robots = self.robots.iter();
+        robots
+            .filter_map(|(id, robot)| Some((id, robot.end.filter(|_| !self.has_ended(id, robot))?)))
+    }
+
+    fn mark_ends(&mut self, time: WallTime) {
+        let passed_ends = self.iter_pending_ends().filter(|(_, end)| *end <= time);
+        let passed_ends = Vec::from_iter(passed_ends.map(|(id, end)| (id.clone(), end)));
+        self.passed_ends.extend(passed_ends);
+    }
+
     /// The loops run concurrently, so a row can be older than the mirror's.
     fn add_robot(&mut self, robot_id: RobotId, robot: SiteRobot) {
         if self

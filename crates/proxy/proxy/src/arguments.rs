@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser};
-use qlease_config::CellName;
+use qlease_config::{CellName, MonitoringTlsConfig};
 use qlease_monitoring::LogArguments;
 use qlease_vehicle::{VdaVersion, is_topic_level};
 
@@ -81,6 +81,8 @@ pub struct Arguments {
     #[command(flatten)]
     pub broker: BrokerArguments,
     #[command(flatten)]
+    pub monitoring: MonitoringArguments,
+    #[command(flatten)]
     pub logging: LogArguments,
 }
 
@@ -105,6 +107,33 @@ pub struct BrokerArguments {
     /// Exchange passwords with other hosts without TLS
     #[arg(long)]
     allow_plaintext_password: bool,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Monitoring")]
+pub struct MonitoringArguments {
+    /// Serve /metrics, /livez and /readyz
+    #[arg(long, value_name = "IP:PORT")]
+    pub monitoring_address: Option<SocketAddr>,
+    /// Require TLS and a bearer token of other hosts, and present this certificate (PEM)
+    #[arg(long, value_name = "FILE", requires_all = ["monitoring_address", "monitoring_key_file", "monitoring_token_file"])]
+    monitoring_certificate_file: Option<PathBuf>,
+    /// Its private key
+    #[arg(long, value_name = "FILE", requires = "monitoring_certificate_file")]
+    monitoring_key_file: Option<PathBuf>,
+    /// The bearer token
+    #[arg(long, value_name = "FILE", requires = "monitoring_certificate_file")]
+    monitoring_token_file: Option<PathBuf>,
+}
+
+impl MonitoringArguments {
+    pub fn create_tls_config(&self) -> Option<MonitoringTlsConfig> {
+        Some(MonitoringTlsConfig {
+            certificate_file: self.monitoring_certificate_file.clone()?,
+            key_file: self.monitoring_key_file.clone()?,
+            token_file: self.monitoring_token_file.clone()?,
+        })
+    }
 }
 
 impl Arguments {

@@ -26,6 +26,7 @@ use self::vehicle::{Sender, Vehicle};
 use crate::broker::{Client, Event, Message};
 use crate::join::JoinClaims;
 use crate::keys::ProxyKey;
+use crate::metrics::{FleetSummary, Metrics};
 use crate::site::SharedSite;
 use crate::topics::{Interface, parse_topic};
 
@@ -59,10 +60,16 @@ pub struct Fleet {
     unknown_count: usize,
     client: Option<Client>,
     leadership: Option<Leadership>,
+    metrics: Arc<Metrics>,
 }
 
 impl Fleet {
-    pub fn new(site_name: &str, interfaces: Vec<Interface>, vouching: Option<Vouching>) -> Self {
+    pub fn new(
+        site_name: &str,
+        interfaces: Vec<Interface>,
+        vouching: Option<Vouching>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
         Self {
             site_name: site_name.into(),
             interfaces,
@@ -72,6 +79,7 @@ impl Fleet {
             unknown_count: 0,
             client: None,
             leadership: None,
+            metrics,
         }
     }
 
@@ -93,7 +101,10 @@ impl Fleet {
                     self.advance_time();
                 }
                 _ = ticks.tick() => self.advance_time(),
-                _ = sweeps.tick() => self.sweep_vehicles(),
+                _ = sweeps.tick() => {
+                    self.sweep_vehicles();
+                    self.publish_summary();
+                }
                 1.. = events.recv_many(&mut batch, usize::MAX) => {
                     batch.drain(..).for_each(|event| self.handle_event(event));
                 }
@@ -172,7 +183,7 @@ impl Fleet {
             && let Some(vehicle) = self.vehicles.get_mut(topic.vehicle)
             && let Some(client) = &self.client
         {
-            vehicle.handle_message(
+            let outcome = vehicle.handle_message(
                 Sender {
                     client,
                     interfaces,
@@ -181,6 +192,7 @@ impl Fleet {
                 &topic,
                 message,
             );
+            self.metrics.count_message(outcome);
         }
     }
 
@@ -230,7 +242,7 @@ impl Fleet {
         let (now, interfaces) = (read_clocks(), &self.interfaces[..]);
         let is_vouching = self.vouching.is_some();
         self.vehicles.retain(|_, vehicle| {
-            vehicle.report_failure(now.monotonic, interfaces);
+            vehicle.report_failure(now.monotonic);
             let is_recent = now.monotonic < vehicle.discovered_at + UNKNOWN_VEHICLE_LIFETIME;
             let is_needed = vehicle.standing.needs_pause()
                 || is_vouching && (is_recent || vehicle.standing != Standing::Unknown);
@@ -261,6 +273,36 @@ impl Fleet {
                 .join_claims
                 .send_replace(claims.unwrap_or_default());
         }
+    }
+
+    fn publish_summary(&mut self) {
+        let now = read_monotonic_time();
+        let mut summary = FleetSummary {
+            is_active: (self.vouching.as_ref())
+                .is_some_and(|vouching| vouching.site.is_active(now)),
+            readiness: self.check_readiness(),
+            ..FleetSummary::default()
+        };
+        for vehicle in self.vehicles.values_mut() {
+            if let Some(label) = vehicle.get_pause_label() {
+                *summary.pause_counts.entry(label).or_default() += 1;
+            }
+            let proxied = vehicle.proxied.as_mut().filter(|_| summary.is_active);
+            if let Some(verdict) = proxied.and_then(|proxied| proxied.get_verdict(now)) {
+                summary.count_vehicle(verdict.err());
+            }
+        }
+        self.metrics.set_summary(summary);
+    }
+
+    fn check_readiness(&self) -> Result<(), &'static str> {
+        if self.client.is_none() {
+            return Err("the proxy has no session at the broker");
+        }
+        if !self.standings.is_complete || self.standings.is_stale {
+            return Err("the proxy cannot read revocations from a quorum of replicas");
+        }
+        (self.leadership.as_ref()).map_or(Ok(()), Leadership::check_readiness)
     }
 
     fn list_join_claims(&self, now: MonotonicTime) -> JoinClaims {

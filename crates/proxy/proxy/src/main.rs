@@ -15,6 +15,7 @@ mod discovery;
 mod fleet;
 mod join;
 mod keys;
+mod metrics;
 mod registry;
 mod relay;
 mod robot_task;
@@ -27,14 +28,16 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use qlease_config::{JoinTokenFile, read_toml};
+use qlease_monitoring::prometheus_client::registry::Registry;
 use qlease_vehicle::VehicleTypes;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
 
-use self::arguments::Arguments;
+use self::arguments::{Arguments, MonitoringArguments};
 use self::broker::BrokerOptions;
 use self::fleet::{Fleet, Vouching};
 use self::keys::ProxyKey;
+use self::metrics::{Metrics, MetricsCollector};
 use self::relay::Relay;
 use self::site::SharedSite;
 
@@ -79,6 +82,7 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
     let shutdown = qlease_monitoring::listen_for_shutdown()?;
     let broker = arguments.broker.create_options()?;
     start_relay(arguments, &broker, &core_runtime)?;
+    let metrics = start_monitoring(&arguments.monitoring).await?;
     let token = load_token(arguments)?;
     let site = Arc::new(SharedSite::new(&arguments.site));
     let (join_sender, join_claims) = watch::channel(Vec::new());
@@ -107,7 +111,7 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
     let (list_sender, lists) = watch::channel(Default::default());
     let checks_anonymous_access = is_vouching && !arguments.allow_anonymous_broker;
     let events = broker::spawn_connection(broker, checks_anonymous_access);
-    let fleet = Fleet::new(&arguments.site, interfaces, vouching);
+    let fleet = Fleet::new(&arguments.site, interfaces, vouching, metrics);
     tokio::select! {
         () = shutdown => Ok(()),
         never = fleet.handle_inputs(events, discoveries, lists) => match never {},
@@ -115,6 +119,19 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
         never = site.follow_map() => match never {},
         error = registry::follow_registry(arguments, &site, token.as_ref(), &list_sender) => Err(error),
     }
+}
+
+async fn start_monitoring(arguments: &MonitoringArguments) -> anyhow::Result<Arc<Metrics>> {
+    let metrics = Arc::new(Metrics::default());
+    if let Some(address) = arguments.monitoring_address {
+        let (mut registry, metrics) = (Registry::default(), metrics.clone());
+        registry.register_collector(Box::new(MetricsCollector(metrics.clone())));
+        let (tls, check_readiness) = (arguments.create_tls_config(), move || {
+            metrics.check_readiness()
+        });
+        qlease_monitoring::spawn_monitoring_server(address, tls, registry, check_readiness).await?;
+    }
+    Ok(metrics)
 }
 
 fn start_relay(

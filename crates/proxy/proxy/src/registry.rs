@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::join_all;
 use qlease_agent::GatewayResolver;
-use qlease_client::{Client, ClientOptions, Fleet, UntrustedRobots};
+use qlease_client::{Client, ClientError, ClientOptions, Fleet, InputError, UntrustedRobots};
 use qlease_config::bundle::{select_newest_bundle, write_newest_bundle};
 use qlease_config::{ConfigFile, FleetConfig, HostAddress, JoinTokenFile};
 use qlease_core::directory::GatewayDirectory;
@@ -31,6 +31,7 @@ const CONFIG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Agents keep using replaced gateways for a minute.
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(10);
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+const MOVE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const EPOCH_FILE_NAME: &str = "newest-epoch.toml";
 
 /// Keeps `lists` and `site` current. Returns only if the stored epoch is unreadable.
@@ -40,11 +41,15 @@ pub async fn follow_registry(
     token: Option<&JoinTokenFile>,
     lists: &watch::Sender<UntrustedRobots>,
 ) -> anyhow::Error {
+    let report_error = |error: anyhow::Error| {
+        tracing::warn!("cannot read revocations: {error:#}");
+        lists.send_if_modified(|list| !std::mem::replace(&mut list.is_stale, true));
+    };
     loop {
         let (client, config) = match connect_to_cell(arguments).await {
             Ok(result) => result,
             Err(error) => {
-                tracing::warn!("cannot read revocations: {error:#}");
+                report_error(error);
                 sleep(RETRY_INTERVAL).await;
                 continue;
             }
@@ -83,9 +88,10 @@ pub async fn follow_registry(
         let Err(error) = tokio::select! {
             result = follow_robots => result,
             never = follow_site => match never {},
+            error = wait_for_site_move(arguments, &client, lists.subscribe()) => Err(error),
             error = wait_for_config_change(&arguments.config_file, &client, &config) => Err(error),
         };
-        tracing::warn!("cannot read revocations: {error:#}");
+        report_error(error);
         sleep(RETRY_INTERVAL).await;
     }
 }
@@ -102,10 +108,57 @@ async fn connect_to_cell(arguments: &Arguments) -> anyhow::Result<(Client, Fleet
     let mut cells = fleet.get_cells().to_vec();
     cells.retain(|cell| cell.get_configured_gateways().contains_key(&arguments.site));
     let client = match &cells[..] {
-        [cell] => cell.clone(),
-        _ => fleet.find_site_cell(&arguments.site).await?,
+        [cell] if fleet.get_only_cell().is_ok() || has_open_site(cell, &arguments.site).await? => {
+            cell.clone()
+        }
+        _ => match (fleet.find_site_cell(&arguments.site).await, &cells[..]) {
+            // The vehicles of a retired site stay paused.
+            (Err(ClientError::Input(InputError::UnknownSite(_))), [cell]) => cell.clone(),
+            (result, _) => result?,
+        },
     };
     Ok((client, config))
+}
+
+async fn has_open_site(client: &Client, name: &str) -> Result<bool, ClientError> {
+    Ok(client.get_site_directory().await?.find_site(name).is_ok())
+}
+
+/// Returns once another cell has the site. Its former cell still answers, but gets no revocations.
+async fn wait_for_site_move(
+    arguments: &Arguments,
+    client: &Client,
+    mut lists: watch::Receiver<UntrustedRobots>,
+) -> anyhow::Error {
+    let has_no_member = |list: &UntrustedRobots| {
+        list.is_complete
+            && list.robots.iter().all(|robot| robot.has_left)
+            && list.active_robots.iter().all(|robot| robot.has_left)
+    };
+    loop {
+        // A move ends with a decision that retires the empty site.
+        lists.changed().await.ok();
+        while has_no_member(&lists.borrow_and_update()) {
+            match has_open_site(client, &arguments.site).await {
+                Ok(true) => break,
+                Ok(false) => match connect_to_cell(arguments).await {
+                    Ok((cell, _)) if cell.get_cluster_id() != client.get_cluster_id() => {
+                        return anyhow::anyhow!(
+                            "site {} has moved to another cell",
+                            arguments.site
+                        );
+                    }
+                    _ => tracing::error!(
+                        "site {} is retired in this cell; if it has moved, no revocation pauses a vehicle until --config has its new cell",
+                        arguments.site
+                    ),
+                },
+                Err(_) => {}
+            }
+            sleep(MOVE_CHECK_INTERVAL).await;
+        }
+        sleep(MOVE_CHECK_INTERVAL).await;
+    }
 }
 
 /// The former cluster can still answer after a recovery.

@@ -236,8 +236,8 @@ impl Driver {
         }
         let valid_until = match robot.get_motion_mode(now) {
             MotionMode::Normal { valid_until } => self
-                .check_zones(robot, pose)
-                .map(|()| valid_until)
+                .check_zones(robot, now, pose)
+                .map(|deadline| deadline.min(valid_until))
                 .map_err(LimitCause::Zone),
             MotionMode::Conservative { reason, .. } => Err(LimitCause::Lease(reason)),
         };
@@ -253,11 +253,15 @@ impl Driver {
         };
     }
 
-    /// Checks the vehicle's position against the site's map, if the site has one.
-    fn check_zones(&self, robot: &Robot, pose: &DatedPose) -> Result<(), LimitReason> {
-        let map_hash = robot.get_site_policy().and_then(|policy| policy.map_hash);
-        let (Some(map_hash), Some(grant)) = (map_hash, robot.get_grant()) else {
-            return Ok(());
+    /// Returns until when the vehicle holds the zones of its position on the site's map, if there is one.
+    fn check_zones(
+        &self,
+        robot: &Robot,
+        now: MonotonicTime,
+        pose: &DatedPose,
+    ) -> Result<MonotonicTime, LimitReason> {
+        let Some(map_hash) = robot.get_site_policy().and_then(|policy| policy.map_hash) else {
+            return Ok(MonotonicTime::MAX);
         };
         let locator = self
             .site
@@ -268,9 +272,13 @@ impl Driver {
             &pose.values,
             GATE_SIGMA_COUNT * pose.values.sigma_m,
         )?;
-        let is_admitted = zones.iter().all(|zone| grant.zones.contains(zone));
-        is_admitted
-            .then_some(())
-            .ok_or(LimitReason::ZoneNotAdmitted)
+        let mut zones = zones.iter();
+        zones.try_fold(MonotonicTime::MAX, |deadline, zone| {
+            let admission = robot
+                .iter_admitted_zones(now)
+                .find(|(other, _)| *other == zone);
+            let (_, end) = admission.ok_or(LimitReason::ZoneNotAdmitted)?;
+            Ok(end.map_or(deadline, |end| end.min(deadline)))
+        })
     }
 }

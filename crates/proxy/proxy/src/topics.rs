@@ -4,6 +4,9 @@ use std::fmt::Display;
 
 use qlease_vehicle::VdaVersion;
 
+/// Each major version of VDA 5050 has one prefix at most, and so has MassRobotics.
+pub const INTERFACE_COUNT_MAX: usize = 3;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Protocol {
     /// The version is that of a vehicle that has not reported its own.

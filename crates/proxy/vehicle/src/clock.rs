@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use qlease_core::pose::POSE_AGE_MAX;
 use qlease_core::{Backoff, MonotonicTime};
 
 /// The vehicle's clock gains at most one part in this many on the proxy's: 200 ppm.
@@ -20,6 +21,10 @@ const WIDE_DURATION_MAX: Duration = Duration::from_secs(1);
 const REQUEST_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(128));
 /// A narrow interval this long after a request resets the backoff.
 const STABLE_DURATION: Duration = Duration::from_secs(30);
+/// Two timestamps that are this much further apart than usual may have a forward step between them.
+const GAP_EXCESS_MAX_US: i64 = 300_000;
+/// The usual gap between timestamps shrinks by one part in this many with each shorter one.
+const GAP_DECAY_DIVISOR: i64 = 16;
 
 /// A reading of a vehicle's clock, which was from `micros` to `micros + resolution_us`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +85,10 @@ pub struct VehicleClock {
     has_ignored_answer: bool,
     /// The last arrival with an interval that needs no request.
     narrow_at: Option<MonotonicTime>,
+    /// The timestamp of the last position.
+    last_reading_us: Option<i64>,
+    /// A decaying maximum of the gaps between such timestamps.
+    usual_gap_us: i64,
 }
 
 impl VehicleClock {
@@ -117,6 +126,7 @@ impl VehicleClock {
         timestamp: Timestamp,
         is_moving: bool,
     ) -> Option<SampleInterval> {
+        self.record_reading(timestamp.micros);
         let earliest_us = self.compute_earliest_us(timestamp.micros)?;
         let Some(interval) = SampleInterval::new(earliest_us, now) else {
             // The clock has stepped forward, or exceeds the drift bound.
@@ -142,6 +152,17 @@ impl VehicleClock {
             self.request_count = 0;
         }
         self.narrow_at = None;
+    }
+
+    /// Discards the bound after a possible forward step, which would hide a delay that begins with it.
+    fn record_reading(&mut self, reading_us: i64) {
+        let last_us = self.last_reading_us.replace(reading_us);
+        let gap_us = reading_us - last_us.unwrap_or(reading_us);
+        if gap_us > self.usual_gap_us + GAP_EXCESS_MAX_US {
+            self.discard_bound();
+        }
+        let decayed_us = self.usual_gap_us - self.usual_gap_us / GAP_DECAY_DIVISOR;
+        self.usual_gap_us = decayed_us.max(gap_us.min(POSE_AGE_MAX.as_micros() as i64));
     }
 
     /// Returns the earliest time at which the vehicle's clock can have read `reading_us`.

@@ -65,6 +65,12 @@ impl VehicleName {
         RobotId::new(&format!("{prefix}:{}", &hash[..HASH_DIGIT_COUNT]))
             .expect("the length and the characters are valid")
     }
+
+    /// Returns the vehicle that joins under `robot_id`, unless that ID ends in a hash of the name.
+    pub fn from_robot_id(robot_id: &RobotId) -> Option<Self> {
+        let (manufacturer, serial_number) = robot_id.as_str().split_once('.')?;
+        Self::new(manufacturer, serial_number)
+    }
 }
 
 impl std::borrow::Borrow<str> for VehicleName {

@@ -124,6 +124,11 @@ impl PauseTracker {
         self.is_paused
     }
 
+    /// Returns whether the last [`Self::poll_failure`] found a cause.
+    pub fn has_failed(&self) -> bool {
+        self.reported_failure.is_some()
+    }
+
     /// Discards the vehicle's last state. A running confirmation timeout continues.
     pub fn reset_action(&mut self) {
         self.start_action(1);
@@ -173,6 +178,11 @@ impl PauseTracker {
         if self.is_paused {
             self.reset_action();
         }
+    }
+
+    /// Restarts the transmissions, which a vehicle that has just connected may have missed.
+    pub fn handle_reconnection(&mut self) {
+        self.delivery.unanswered_count = 0;
     }
 
     /// Handles a state that is not retained.

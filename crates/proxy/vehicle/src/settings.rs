@@ -29,7 +29,7 @@ pub struct VehicleSettings {
     pub position_age_ms: u16,
     /// The most by which the vehicle's clock differs from the proxy's. With it, the proxy sends no
     /// `stateRequest`. It is unset because a clock that is further ahead would hide an equal delay; set
-    /// it only for a vehicle that answers no request. See `journal/vehicle-proxy.md`.
+    /// it only for a vehicle that answers no request, as with MassRobotics. See `journal/vehicle-proxy.md`.
     pub clock_error_ms: Option<u16>,
     /// The most to which the site's policy may raise the advisory conservative speed.
     pub conservative_speed_max_m_s: f64,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use qlease_core::pose::{POSE_AGE_MAX, Pose};
 use qlease_core::{ClockReading, MonotonicTime};
-use qlease_detection::{DetectionSettings, OwnPose, Scan};
+use qlease_detection::{DetectionSettings, ERROR_BOUND_SIGMA_COUNT, OwnPose, Scan};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -31,12 +31,16 @@ pub enum PositionFault {
     Disconnected,
     #[error("it is not localised")]
     NotLocalised,
-    #[error("it reports no velocity")]
+    #[error("it reports no velocity, or none of rotation despite a centre_offset_m")]
     NoVelocity,
     #[error("its position, velocity or map ID is out of range")]
     InvalidPosition,
     #[error("no state has answered the stateRequest that dates its positions")]
     ClockUnmeasured,
+    #[error(
+        "MassRobotics cannot show that a position is current; synchronise the vehicle's clock, and set clock_error_ms in --vehicle-file"
+    )]
+    ClockUndeclared,
     #[error("its clock is ahead of the proxy's by more than clock_error_ms")]
     ClockAhead,
     #[error("its positions may be over 500 ms old on arrival")]
@@ -154,29 +158,34 @@ impl PositionTracker {
         }
     }
 
-    /// Handles a report that arrived at `now`. `clock_error_ms` applies unless the settings have one.
-    /// It is for a protocol without requests.
-    pub fn handle_report(
-        &mut self,
-        now: ClockReading,
-        report: Report,
-        clock_error_ms: Option<u16>,
-    ) {
-        let location = match report.location {
-            None => return,
-            // A vehicle may omit its velocity from only one of its topics.
-            Some(Err(fault @ PositionFault::NoVelocity)) => {
+    /// Handles a report that arrived at `now`.
+    pub fn handle_report(&mut self, now: ClockReading, report: Report) {
+        let Some(location) = report.location else {
+            return;
+        };
+        let location = location.and_then(|location| {
+            if location.yaw_rate_rad_s.is_none() && self.settings.centre_offset_m != [0.0; 2] {
+                Err(PositionFault::NoVelocity)
+            } else if !report.has_clock_requests && self.settings.clock_error_ms.is_none() {
+                Err(PositionFault::ClockUndeclared)
+            } else {
+                Ok(location)
+            }
+        });
+        let location = match location {
+            // Another of the vehicle's topics may have what this one lacks.
+            Err(fault @ (PositionFault::NoVelocity | PositionFault::ClockUndeclared)) => {
                 return self.fault = Some((fault, now.monotonic));
             }
-            Some(Err(fault)) => return self.withdraw_pose(now.monotonic, fault),
-            Some(Ok(location)) => location,
+            Err(fault) => return self.withdraw_pose(now.monotonic, fault),
+            Ok(location) => location,
         };
         let previous_arrival = self.arrival_times[0];
         self.arrival_times = [Some(now.monotonic), previous_arrival];
         if previous_arrival.is_some_and(|time| time + SILENCE_MAX < now.monotonic) {
             self.clock.discard_bound();
         }
-        let interval = match self.settings.clock_error_ms.or(clock_error_ms) {
+        let interval = match self.settings.clock_error_ms {
             Some(error_ms) => self.compare_wall_clocks(now, report.timestamp, error_ms),
             None => {
                 let is_moving = location.velocity_m_s != [0.0; 2];
@@ -229,7 +238,7 @@ impl PositionTracker {
         let rotate_vector = |x: f64, y: f64| [cosine * x - sine * y, sine * x + cosine * y];
         let ([offset_x, offset_y], [vx, vy]) = (settings.centre_offset_m, location.velocity_m_s);
         let offset = rotate_vector(offset_x, offset_y);
-        let yaw_rate = location.yaw_rate_rad_s;
+        let yaw_rate = location.yaw_rate_rad_s.unwrap_or_default();
         let [vx, vy] = rotate_vector(vx - yaw_rate * offset_y, vy + yaw_rate * offset_x);
         let map_id = settings.map_ids.get(&location.map_id);
         let values = OwnPose {
@@ -239,7 +248,8 @@ impl PositionTracker {
             yaw: location.yaw_rad,
             vx,
             vy,
-            sigma_m: settings.position_sigma_m,
+            sigma_m: (settings.position_sigma_m)
+                .max(location.deviation_m / ERROR_BOUND_SIGMA_COUNT),
             ..OwnPose::default()
         };
         // The vehicle checks no neighbour, so gateways do not introduce two such vehicles.

@@ -1,7 +1,7 @@
 //! Lists the changes of the robots that are or were in one site.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use qlease_core::{RobotId, SiteId};
+use qlease_core::{RobotId, SiteId, WallTime};
 
 use super::answer::create_range_after;
 use crate::limits::SCANNED_ROBOT_COUNT_MAX;
@@ -40,6 +40,8 @@ pub struct SiteRobot {
     pub labels: Labels,
     /// The hash of its key, if it is a proxied vehicle of the site.
     pub proxied_key_hash: Option<qlease_core::Digest>,
+    /// The end of its grant, if it has one in the site (R15).
+    pub end: Option<WallTime>,
 }
 
 impl SiteRobot {
@@ -63,6 +65,9 @@ impl SiteRobot {
                     relation == Some(SiteRelation::Member) && enrolment.terms.is_proxied()
                 })
                 .map(|enrolment| enrolment.key_hash),
+            end: (details.record.get_active_enrolment())
+                .filter(|_| relation == Some(SiteRelation::Member))
+                .and_then(|enrolment| enrolment.terms.get_end()),
         }
     }
 }

@@ -51,6 +51,16 @@ impl Leadership {
         self.is_broker_trusted == Some(true)
     }
 
+    /// Fails unless this proxy is active or could take over.
+    pub fn check_readiness(&self) -> Result<(), &'static str> {
+        match self.role.0 {
+            Role::Active | Role::Standby => Ok(()),
+            Role::WithoutEcho => Err("the broker does not return the proxy's heartbeats in time"),
+            Role::Unchecked if self.is_broker_trusted() => Err("the site has no known gateway"),
+            Role::Unchecked => Err("the broker may accept anonymous clients"),
+        }
+    }
+
     pub fn set_anonymous_access(&mut self, is_accepted: bool) {
         if self.is_broker_trusted.replace(!is_accepted) != Some(false) && is_accepted {
             tracing::error!(

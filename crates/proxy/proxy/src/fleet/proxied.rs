@@ -16,10 +16,8 @@ use crate::broker::Message;
 use crate::generate_bytes;
 use crate::robot_task::RobotTask;
 use crate::site::SharedSite;
-use crate::topics::Subtopic;
+use crate::topics::{INTERFACE_COUNT_MAX, Subtopic, VehicleTopic};
 
-/// MassRobotics has no requests, so its clocks must be synchronised. NTP over a radio achieves this.
-const MASSROBOTICS_CLOCK_ERROR_MS: u16 = 20;
 /// A vehicle waits for approval for this long after its last message.
 const JOIN_DURATION: Duration = Duration::from_secs(60);
 /// A vehicle whose state alternates causes at most one log line in this time.
@@ -39,6 +37,9 @@ pub struct ProxiedVehicle {
     policy_speed_mm_s: Option<u16>,
     speed_max_m_s: f64,
     heard_at: Option<MonotonicTime>,
+    /// The `connectionState` by interface. A vehicle that changes its version leaves one behind.
+    is_offline: [bool; INTERFACE_COUNT_MAX],
+    report_interface_index: Option<usize>,
     advisory: AdvisoryState,
     logged_verdict: Option<Result<(), LimitCause>>,
     /// The earliest time of the next log line.
@@ -64,6 +65,8 @@ impl ProxiedVehicle {
             core: Err(LimitCause::NotEnrolled),
             policy_speed_mm_s: None,
             heard_at: None,
+            is_offline: Default::default(),
+            report_interface_index: None,
             advisory: AdvisoryState::default(),
             logged_verdict: None,
             log_time: MonotonicTime::ZERO,
@@ -81,9 +84,10 @@ impl ProxiedVehicle {
 
     pub fn set_standing(&mut self, standing: &Standing, vouching: &Vouching) {
         self.robot_id = match standing {
-            Standing::Proxied(id, _) | Standing::Unproxied(id) | Standing::Revoked(id) => {
-                id.clone()
-            }
+            Standing::Proxied(id, _)
+            | Standing::Unproxied(id)
+            | Standing::Ended(id)
+            | Standing::Revoked(id) => id.clone(),
             _ => self.join_claim.0.clone(),
         };
         self.core = match standing {
@@ -112,6 +116,7 @@ impl ProxiedVehicle {
                 );
                 Err(LimitCause::NotEnrolled)
             }
+            Standing::Ended(_) => Err(LimitCause::Lease(ConservativeReason::GrantEnded)),
             Standing::Departed | Standing::Revoked(_) => Err(LimitCause::Revoked),
             Standing::Unknown | Standing::Moved => Err(LimitCause::NotEnrolled),
         };
@@ -120,26 +125,37 @@ impl ProxiedVehicle {
     pub fn handle_message(
         &mut self,
         now: ClockReading,
-        subtopic: Subtopic,
+        topic: &VehicleTopic,
         message: &Message,
         fields: &Map<String, Value>,
     ) -> Result<(), MessageError> {
         if !message.is_retained {
             self.heard_at = Some(now.monotonic);
         }
+        let (subtopic, index) = (topic.subtopic, topic.interface_index);
+        if subtopic != Subtopic::Connection
+            && self.report_interface_index.replace(index) != Some(index)
+        {
+            (self.positions).set_connected(now.monotonic, !self.is_offline[index]);
+        }
         match subtopic {
             Subtopic::Connection => {
                 let state = fields.get("connectionState").and_then(Value::as_str);
                 let state = state.ok_or(MessageError::InvalidField("connectionState"))?;
-                self.positions
-                    .set_connected(now.monotonic, state == "ONLINE");
+                self.is_offline[index] = state != "ONLINE";
+                if self
+                    .report_interface_index
+                    .is_none_or(|other| other == index)
+                {
+                    (self.positions).set_connected(now.monotonic, !self.is_offline[index]);
+                }
             }
             Subtopic::State | Subtopic::Visualization => {
                 let report = Report::from_vda5050(fields)?;
                 if subtopic == Subtopic::State {
                     self.positions.find_answer(fields, report.timestamp);
                 }
-                self.positions.handle_report(now, report, None);
+                self.positions.handle_report(now, report);
             }
             Subtopic::StatusReport => {
                 let report = Report::from_massrobotics(fields)?;
@@ -147,8 +163,7 @@ impl ProxiedVehicle {
                 if fields.get("uuid").and_then(Value::as_str) != Some(self.name.split_levels().1) {
                     return Err(MessageError::InvalidField("uuid"));
                 }
-                self.positions
-                    .handle_report(now, report, Some(MASSROBOTICS_CLOCK_ERROR_MS));
+                self.positions.handle_report(now, report);
             }
         }
         self.update_core(now.monotonic);
@@ -169,11 +184,7 @@ impl ProxiedVehicle {
 
     /// Logs a changed verdict, and returns the advisory limit that is due. Only the active proxy calls it.
     pub fn poll_advisory(&mut self, now: ClockReading) -> Option<String> {
-        let verdict = self.check_vehicle(now.monotonic);
-        // A retained message alone may be from a vehicle that was scrapped long ago.
-        if !self.has_core() && self.get_join_claim(now.monotonic).is_none() {
-            return None;
-        }
+        let verdict = self.get_verdict(now.monotonic)?;
         self.log_verdict(now.monotonic, verdict.map(drop));
         let default_speed_m_s = RobotSettings::default().conservative_speed_m_s;
         let speed_m_s =
@@ -184,6 +195,11 @@ impl ProxiedVehicle {
             verdict,
             speed_m_s.min(self.speed_max_m_s),
         )
+    }
+
+    /// Returns no verdict after only a retained message, which may be from a vehicle that was scrapped.
+    pub fn get_verdict(&mut self, now: MonotonicTime) -> Option<Result<MonotonicTime, LimitCause>> {
+        (self.has_core() || self.get_join_claim(now).is_some()).then(|| self.check_vehicle(now))
     }
 
     /// Returns the end of the vehicle's lease, unless it should be slow.

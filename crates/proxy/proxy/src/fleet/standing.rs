@@ -22,12 +22,14 @@ pub enum Standing {
     Proxied(RobotId, Digest),
     /// Its robot has an agent, or a placeholder for a key.
     Unproxied(RobotId),
+    /// The grant of its robot has ended.
+    Ended(RobotId),
     Revoked(RobotId),
 }
 
 impl Standing {
     pub fn needs_pause(&self) -> bool {
-        matches!(self, Self::Departed | Self::Revoked(_))
+        matches!(self, Self::Departed | Self::Ended(_) | Self::Revoked(_))
     }
 }
 
@@ -35,6 +37,8 @@ impl Standing {
 pub struct StandingIndex {
     /// Whether the replicas have once listed every robot. Before that, the proxy vouches for nobody.
     pub is_complete: bool,
+    /// Whether the last list was incomplete, or could not be updated.
+    pub is_stale: bool,
     by_name: HashMap<VehicleName, Standing>,
     by_id: HashMap<RobotId, Standing>,
     untrusted_ids: HashSet<RobotId>,
@@ -49,9 +53,11 @@ impl StandingIndex {
             (self.by_name, self.by_id, self.untrusted_ids) = Default::default();
         }
         self.is_complete |= list.is_complete;
+        self.is_stale = list.is_stale || !list.is_complete;
         let previous_descriptions = std::mem::take(&mut self.descriptions);
         for robot in &list.robots {
-            let (id, name) = (&robot.id, robot.labels.as_ref().and_then(parse_labels));
+            let id = &robot.id;
+            let name = find_name(id, robot.labels.as_ref(), robot.is_proxied);
             let (standing, status) = match robot.has_left {
                 true => (Standing::Departed, "retired, or moved while revoked"),
                 false => (Standing::Revoked(id.clone()), "revoked"),
@@ -65,16 +71,19 @@ impl StandingIndex {
             self.add_robot(id, name, standing);
         }
         for robot in &list.active_robots {
+            let id = &robot.id;
             let standing = match robot.proxied_key_hash {
                 _ if robot.has_left => Standing::Moved,
-                Some(key_hash) => Standing::Proxied(robot.id.clone(), key_hash),
-                None => Standing::Unproxied(robot.id.clone()),
+                _ if robot.has_ended => {
+                    self.descriptions
+                        .insert(format!("the grant of robot {id} has ended"));
+                    Standing::Ended(id.clone())
+                }
+                Some(key_hash) => Standing::Proxied(id.clone(), key_hash),
+                None => Standing::Unproxied(id.clone()),
             };
-            self.add_robot(
-                &robot.id,
-                robot.labels.as_ref().and_then(parse_labels),
-                standing,
-            );
+            let name = find_name(id, robot.labels.as_ref(), robot.proxied_key_hash.is_some());
+            self.add_robot(id, name, standing);
         }
         for description in self.descriptions.difference(&previous_descriptions) {
             tracing::warn!("{description}");
@@ -95,7 +104,7 @@ impl StandingIndex {
         self.untrusted_ids.contains(robot_id)
     }
 
-    /// Iterates over the vehicles that labels name, and that must be paused even if they are silent.
+    /// Iterates over the vehicles that the registry names, and that must be paused even if they are silent.
     pub fn iter_paused_names(&self) -> impl Iterator<Item = &VehicleName> {
         let names = self.by_name.iter();
         names.filter_map(|(name, standing)| standing.needs_pause().then_some(name))
@@ -111,6 +120,12 @@ impl StandingIndex {
             *held = standing;
         }
     }
+}
+
+/// A proxied robot's ID names its vehicle too, so that a pause waits for no scan of the broker.
+fn find_name(id: &RobotId, labels: Option<&Labels>, is_proxied: bool) -> Option<VehicleName> {
+    (labels.and_then(parse_labels))
+        .or_else(|| VehicleName::from_robot_id(id).filter(|_| is_proxied))
 }
 
 fn parse_labels(labels: &Labels) -> Option<VehicleName> {

@@ -13,6 +13,7 @@ use super::proxied::ProxiedVehicle;
 use super::standing::Standing;
 use crate::broker::{Client, Message};
 use crate::generate_bytes;
+use crate::metrics::MessageOutcome;
 use crate::topics::{Interface, Protocol, Subtopic, VehicleTopic};
 
 /// A vehicle may send 200 messages or 1 MB a second, and five times that at once after a roaming gap.
@@ -38,8 +39,9 @@ pub struct Vehicle {
     pub standing: Standing,
     /// When a scan last found it, if only by a retained message.
     pub discovered_at: MonotonicTime,
-    /// The interface on which it last published. Until then, each gets its actions.
+    /// The interface of VDA 5050 on which it last published. Until then, each gets its actions.
     interface_index: Option<usize>,
+    speaks_massrobotics: bool,
     reported_version: Option<VdaVersion>,
     header_id: u32,
     is_subscribed: bool,
@@ -58,6 +60,7 @@ impl Vehicle {
             standing: Standing::Unknown,
             discovered_at: MonotonicTime::ZERO,
             interface_index: None,
+            speaks_massrobotics: false,
             reported_version: None,
             header_id: 0,
             is_subscribed: false,
@@ -111,15 +114,14 @@ impl Vehicle {
     }
 
     /// Logs a pause that has failed, which needs no session.
-    pub fn report_failure(&mut self, now: MonotonicTime, interfaces: &[Interface]) {
+    pub fn report_failure(&mut self, now: MonotonicTime) {
         if let Some(failure) = self
             .pause
             .as_mut()
             .and_then(|pause| pause.poll_failure(now))
         {
-            let protocol = self.interface_index.map(|index| interfaces[index].protocol);
-            let failure = match protocol {
-                Some(Protocol::MassRobotics) => "MassRobotics has no commands",
+            let failure = match self.interface_index {
+                None if self.speaks_massrobotics => "MassRobotics has no commands",
                 _ => failure,
             };
             tracing::error!(
@@ -127,6 +129,15 @@ impl Vehicle {
                 self.name
             );
         }
+    }
+
+    /// Returns the label of its pause in the metrics, if it needs one.
+    pub fn get_pause_label(&self) -> Option<&'static str> {
+        self.pause.as_ref().map(|pause| match pause.is_paused() {
+            true => "confirmed",
+            false if pause.has_failed() => "failed",
+            false => "pending",
+        })
     }
 
     /// Sends the subscriptions and the pause that are due.
@@ -154,21 +165,38 @@ impl Vehicle {
         self.header_id = self.header_id.wrapping_add(1);
     }
 
-    pub fn handle_message(&mut self, sender: Sender, topic: &VehicleTopic, message: &Message) {
+    pub fn handle_message(
+        &mut self,
+        sender: Sender,
+        topic: &VehicleTopic,
+        message: &Message,
+    ) -> MessageOutcome {
         let (now, subtopic) = (sender.now.monotonic, topic.subtopic);
-        // An empty message only clears a retained one.
-        if (message.is_retained && subtopic != Subtopic::Connection)
-            || message.payload.is_empty()
-            || now < self.flood_deadline
-        {
-            return;
+        if now < self.flood_deadline {
+            return MessageOutcome::RateLimited;
         }
         let cost = MESSAGE_COST.max(BYTE_COST * message.payload.len() as u32);
         if !self.budget.try_charge_cost(now, cost, BURST_CAPACITY) {
-            return self.handle_flood(sender);
+            self.handle_flood(sender);
+            return MessageOutcome::RateLimited;
+        }
+        // An empty message only clears a retained one.
+        if (message.is_retained && subtopic != Subtopic::Connection) || message.payload.is_empty() {
+            return MessageOutcome::Ignored;
         }
         let fields = decode_object(&message.payload);
-        if !message.is_retained {
+        let is_reconnection = !message.is_retained
+            && subtopic == Subtopic::Connection
+            && (fields.as_ref()).is_ok_and(|fields| {
+                fields
+                    .get("connectionState")
+                    .is_some_and(|state| state == "ONLINE")
+            });
+        if let Some(pause) = self.pause.as_mut().filter(|_| is_reconnection) {
+            pause.handle_reconnection();
+        }
+        self.speaks_massrobotics |= subtopic == Subtopic::StatusReport;
+        if is_reconnection || matches!(subtopic, Subtopic::State | Subtopic::Visualization) {
             self.interface_index = Some(topic.interface_index);
             let version = fields
                 .as_ref()
@@ -178,6 +206,7 @@ impl Vehicle {
                 .and_then(|text| text.parse().ok())
                 .or(self.reported_version);
         }
+        let mut outcome = MessageOutcome::Accepted;
         if let Some(pause) = self.pause.as_mut().filter(|_| subtopic == Subtopic::State) {
             match fields
                 .as_ref()
@@ -185,17 +214,23 @@ impl Vehicle {
                 .and_then(PauseState::new)
             {
                 Ok(state) => pause.handle_state(now, state),
-                Err(error) => pause.handle_undecodable_state(&error),
+                Err(error) => {
+                    pause.handle_undecodable_state(&error);
+                    outcome = MessageOutcome::Malformed;
+                }
             }
         }
         if let Some(proxied) = &mut self.proxied
             && let Err(error) = fields
-                .and_then(|fields| proxied.handle_message(sender.now, subtopic, message, &fields))
-            && self.error_log_time <= now
+                .and_then(|fields| proxied.handle_message(sender.now, topic, message, &fields))
         {
-            self.error_log_time = now + ERROR_LOG_INTERVAL;
-            tracing::warn!("ignoring a message on {}: {error}", message.topic);
+            outcome = MessageOutcome::Malformed;
+            if self.error_log_time <= now {
+                self.error_log_time = now + ERROR_LOG_INTERVAL;
+                tracing::warn!("ignoring a message on {}: {error}", message.topic);
+            }
         }
+        outcome
     }
 
     fn handle_flood(&mut self, sender: Sender) {

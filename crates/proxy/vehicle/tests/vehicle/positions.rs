@@ -17,7 +17,7 @@ struct Simulation {
     offset_us: i64,
     drift_ppm: i64,
     resolution_us: i64,
-    clock_error_ms: Option<u16>,
+    has_clock_requests: bool,
     request_count: usize,
 }
 
@@ -35,7 +35,7 @@ impl Simulation {
             offset_us,
             drift_ppm: 0,
             resolution_us: 1000,
-            clock_error_ms: None,
+            has_clock_requests: true,
             request_count: 0,
         }
     }
@@ -63,16 +63,16 @@ impl Simulation {
             position_m: [sample_ms as f64 / 1000.0, 0.0],
             yaw_rad: 0.0,
             velocity_m_s: [1.0, 0.0],
-            yaw_rate_rad_s: 0.0,
+            yaw_rate_rad_s: None,
+            deviation_m: 0.0,
         };
         let report = Report {
             timestamp: self.read_vehicle_clock(sample_ms),
+            has_clock_requests: self.has_clock_requests,
             location: Some(Ok(location)),
         };
-        self.tracker.handle_report(now, report, self.clock_error_ms);
-        if self.clock_error_ms.is_none()
-            && let Some(action) = self.tracker.poll_request(now.monotonic)
-        {
+        self.tracker.handle_report(now, report);
+        if let Some(action) = self.tracker.poll_request(now.monotonic) {
             self.request_count += 1;
             let state = json!({ "errors": [{ "errorReferences": [{ "referenceValue": action.action_id }] }] });
             let timestamp = self.read_vehicle_clock(sample_ms + delay_ms + downlink_ms);
@@ -157,6 +157,90 @@ fn drift_needs_few_requests_and_a_step_only_seconds() {
 }
 
 #[test]
+fn forward_step_hides_no_delay_that_begins_with_it() {
+    for delay_ms in [310, 500, 900, 2000, 4500] {
+        let mut simulation = Simulation::new(0);
+        simulation.run_interval(10..20, 5).unwrap();
+        simulation.offset_us = delay_ms as i64 * 1000;
+        let width_ms = simulation.run_interval(20..30, delay_ms + 5);
+        assert!(
+            width_ms == Err(PositionFault::Delayed) || width_ms.unwrap() > delay_ms.into(),
+            "{width_ms:?} after {delay_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn slow_and_uneven_rates_need_few_requests() {
+    for gaps_ms in [
+        &[1000][..],
+        &[100, 900],
+        &[50, 50, 50, 50, 700],
+        &[200, 480],
+    ] {
+        let (mut simulation, mut time_ms) = (Simulation::new(0), 10_000);
+        for gap_ms in gaps_ms.iter().cycle() {
+            time_ms += gap_ms;
+            if simulation.deliver_position(time_ms, 5, 5).is_ok() && time_ms > 3_610_000 {
+                break;
+            }
+            assert!(simulation.request_count < 30, "{gaps_ms:?}");
+        }
+    }
+}
+
+#[test]
+fn clock_without_requests_is_not_trusted_by_default() {
+    let mut simulation = Simulation {
+        has_clock_requests: false,
+        ..Simulation::new(2_000_000)
+    };
+    let result = simulation.run_interval(10..20, 2005);
+    let expected = Err(PositionFault::ClockUndeclared);
+    assert_eq!((result, simulation.request_count), (expected, 0));
+}
+
+#[test]
+fn declared_doubt_raises_the_sigma_or_ends_the_position() {
+    let get_sigma_m = |centre_offset_m, report| {
+        let settings = VehicleSettings {
+            centre_offset_m,
+            clock_error_ms: Some(10),
+            ..VehicleSettings::default()
+        };
+        let (mut tracker, now) = (PositionTracker::new(settings, 1), read_clocks(10_005));
+        tracker.handle_report(now, report);
+        (tracker.get_pose(now.monotonic)).map(|pose| pose.values.sigma_m)
+    };
+    let (timestamp, lost) = ("2027-01-15T08:00:10.000Z", Err(PositionFault::NotLocalised));
+    for (name, value, offset_m, expected) in [
+        ("deviationRange", json!(0.01), 0.0, Ok(0.03)),
+        ("deviationRange", json!(1.8), 0.0, Ok(1.0)),
+        ("localizationScore", json!(0.1), 0.0, Ok(0.03)),
+        ("localizationScore", json!(0), 0.0, lost),
+        ("localizationScore", json!(0.0), 0.0, lost),
+        // Without `omega`, the velocity of any other point is unknown.
+        ("x", json!(1), 1.0, Err(PositionFault::NoVelocity)),
+    ] {
+        let mut position = json!({ "x": 3, "y": 4, "theta": 0, "mapId": "a", "localized": true });
+        position[name] = value;
+        let message = json!({ "timestamp": timestamp, "velocity": { "vx": 1 }, "mobileRobotPosition": position });
+        let report = Report::from_vda5050(message.as_object().unwrap()).unwrap();
+        assert_eq!(get_sigma_m([offset_m, 0.0], report), expected, "{message}");
+    }
+    for (code, expected) in [
+        ("Robot Lost", lost),
+        ("ROBOT_LOST", lost),
+        ("Battery Low", Ok(0.03)),
+    ] {
+        let location = json!({ "x": 3, "y": 4, "planarDatum": "a", "angle": { "x": 0, "y": 0, "z": 0, "w": 1 } });
+        let message = json!({ "timestamp": timestamp, "operationalState": "idle", "errorCodes": [code], "location": location, "velocity": { "linear": 0 } });
+        let report = Report::from_massrobotics(message.as_object().unwrap()).unwrap();
+        assert_eq!(get_sigma_m([0.0; 2], report), expected, "{code}");
+    }
+}
+
+#[test]
 fn replayed_position_replaces_no_newer_one_and_ends_no_fault() {
     let mut simulation = Simulation::new(0);
     simulation.run_interval(10..20, 5).unwrap();
@@ -181,8 +265,13 @@ fn replayed_position_replaces_no_newer_one_and_ends_no_fault() {
 
 #[test]
 fn clock_without_requests_must_agree_with_the_proxy() {
-    let create_simulation = |offset_us| Simulation {
+    let settings = VehicleSettings {
         clock_error_ms: Some(20),
+        ..VehicleSettings::default()
+    };
+    let create_simulation = |offset_us| Simulation {
+        tracker: PositionTracker::new(settings.clone(), 1),
+        has_clock_requests: false,
         ..Simulation::new(offset_us)
     };
     assert_eq!(create_simulation(15_000).run_interval(10..12, 5), Ok(10));
@@ -213,7 +302,7 @@ fn centre_and_its_velocity_follow_from_the_reference_point() {
     let report = Report::from_vda5050(&decode_object(payload).unwrap()).unwrap();
     assert_eq!(report.timestamp.resolution_us, 10_000);
     let (mut tracker, now) = (PositionTracker::new(settings, 1), read_clocks(10_005));
-    tracker.handle_report(now, report, None);
+    tracker.handle_report(now, report);
     let values = tracker.get_pose(now.monotonic).unwrap().pose.decode();
     assert_eq!(
         (values.position_m, values.velocity_m_s),

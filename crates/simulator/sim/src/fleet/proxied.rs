@@ -127,7 +127,7 @@ impl ProxiedVehicle {
             .find_map(|stream| stream.pop_front_if(is_due))
         {
             match segment.content {
-                Content::Position(report) => self.tracker.handle_report(reading, report, None),
+                Content::Position(report) => self.tracker.handle_report(reading, report),
                 Content::Request(id) => self.push_segment(now, Content::Answer(id, timestamp)),
                 Content::Answer(id, timestamp) => {
                     let state = serde_json::Map::from_iter([("actionId".into(), id.into())]);
@@ -173,13 +173,15 @@ impl ProxiedVehicle {
             position_m: [pose.x, pose.y],
             yaw_rad: 0.0,
             velocity_m_s: [pose.vx, pose.vy],
-            yaw_rate_rad_s: 0.0,
+            yaw_rate_rad_s: None,
+            deviation_m: 0.0,
         };
         let location = Some(Ok(location));
         self.push_segment(
             now,
             Content::Position(Report {
                 timestamp,
+                has_clock_requests: true,
                 location,
             }),
         );
