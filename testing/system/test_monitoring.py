@@ -1,4 +1,4 @@
-"""Who can read the servers' monitoring endpoints."""
+"""Who can read the servers' monitoring endpoints, and what they give."""
 
 import socket
 import tomllib
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from .harness import QLEASE, REPOSITORY, Cluster, Sandbox, run_command, update_config
+from .harness import QLEASE, REPOSITORY, Cluster, Sandbox, run_command, update_config, wait_until
 
 OTHER_HOST_IP = "192.0.2.1"
 TOKEN = "Vq3-scraper-token-0001"
@@ -75,3 +75,13 @@ def test_generated_address_is_loopback_without_tls(
     for config in configs:
         assert config["monitoring_address"].startswith(f"{expected_ip}:")
         assert ("monitoring_tls" in config) == has_tls
+
+
+def test_each_kind_of_end_has_the_series_that_its_alert_reads(cluster: Cluster) -> None:
+    cluster.import_robots(["amr-1", "amr-2"])
+    cluster.submit_change("robot set-end amr-1 --until 1d")
+    cluster.submit_change("robot admit amr-2 --to-zone aisle --until 1d")
+    cluster.add_operator("eva", "--until=1d", role="viewer")
+    names = 'grants{site="north"}', 'admissions{site="north"}', 'operators{operator="eva"}'
+    metrics = [f"qlease_replica_ending_{name}" for name in names]
+    wait_until(lambda: [*map(cluster.replicas[0].read_metric, metrics)] == [1] * 3, str(metrics))

@@ -27,6 +27,8 @@ pub enum Fault {
     HealNetwork,
     /// Changes delay and loss.
     SetConditions(Conditions),
+    /// Gives every message this delay in ms, until the conditions are set again.
+    FixDelay(u64),
     /// The operator of [`Operation::AddSiteOperator`](crate::Operation::AddSiteOperator) submits
     /// this many revocations for which it has no permission.
     FloodDecisions(u64),

@@ -39,7 +39,14 @@ impl Simulation {
                 self.event_loop.network.cut_links.clear();
                 self.lagging_replicas.clear();
             }
-            Fault::SetConditions(conditions) => self.event_loop.network.conditions = conditions,
+            Fault::SetConditions(conditions) => {
+                self.event_loop.network.delay_min_ms = 1;
+                self.event_loop.network.conditions = conditions;
+            }
+            Fault::FixDelay(delay_ms) => {
+                self.event_loop.network.delay_min_ms = delay_ms;
+                self.event_loop.network.conditions.delay_max_ms = delay_ms;
+            }
             Fault::FloodDecisions(decision_count) => {
                 self.operator
                     .queue_flood(self.event_loop.now, decision_count);

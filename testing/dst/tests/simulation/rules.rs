@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use qlease_checker::Action;
-use qlease_dst::{Behaviour, Conditions, Fault, Node, Operation, Setup, Simulation};
+use qlease_dst::{Behaviour, Fault, Node, Operation, Setup, Simulation};
 
 const REVOCATION: Operation = Operation::ChangeRobot(1, Action::Revoke);
 const SIGNATURES_ONLY: u32 = 0;
@@ -76,21 +76,16 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
 }
 
 /// Submits a revocation at `start_ms`. Replica 6 is down and round trips exceed 125 ms, so an
-/// overlap has its longest duration.
+/// overlap has its longest duration. Each clock is as fast as R7 allows, and no delay is random.
 fn submit_with_overlap(start_ms: u64) -> Result<Simulation> {
     let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
-    simulation.inject_fault(Fault::SetConditions(Conditions {
-        delay_max_ms: 190,
-        ..Conditions::default()
-    }))?;
+    inject_at_replicas(&mut simulation, 0..7, |node| Fault::SetClockOffset(node, 50))?;
+    simulation.inject_fault(Fault::FixDelay(95))?;
     simulation.run_for(Duration::from_millis(start_ms))?;
     cut_off_robots(&mut simulation)?;
     simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
     // The measured round trips remain, and receipts that travel fast leave the least margin.
-    simulation.inject_fault(Fault::SetConditions(Conditions {
-        delay_max_ms: 2,
-        ..Conditions::default()
-    }))?;
+    simulation.inject_fault(Fault::FixDelay(1))?;
     simulation.submit_operation(REVOCATION)?;
     Ok(simulation)
 }
@@ -129,8 +124,9 @@ fn r2_receipt_delay_starts_after_the_overlap_between_distant_replicas() -> Resul
         delayed_count += simulation.count_pending_decisions();
         simulation.run_for(Duration::from_secs(4))?;
         let report = simulation.finish()?;
+        // Only the chains' phases remain random, which costs at most one attestation interval.
         assert!(
-            (2200.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
+            (2245.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
             "{report:?}"
         );
     }

@@ -388,17 +388,18 @@ fn chain_value_that_overtakes_its_attestation_is_applied() {
 fn attestation_that_overtakes_the_announcement_of_its_epoch_needs_no_repair() {
     let mut feed = Feed::open(100);
     let change = feed.harness.cluster.advance_epoch();
-    feed.harness.announce_epoch(1..5);
-    // No replica answers the request for its closing.
-    feed.harness.advance_time(400);
     let frame = codec::encode(&feed.harness.sign_attestation(0));
     let Harness { gateway, now, .. } = &mut feed.harness;
     for datagram in feed.sender.convert_frame(*now, LINK, &frame).unwrap().1 {
         gateway.handle_feed_datagram(*now, REPLICA, &datagram).ok();
     }
+    feed.harness.announce_epoch(1..5);
+    // No replica answers the request for its closing.
+    feed.harness.advance_time(400);
     feed.harness.send_attestations(1..5);
     feed.harness.answer_change_request(&[change]);
-    assert_eq!(feed.measure_lease_age_ms(), 0);
+    // The early attestation is the oldest of the five.
+    assert_eq!(feed.measure_lease_age_ms(), 400);
 }
 
 #[test]
