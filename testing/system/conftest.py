@@ -76,6 +76,10 @@ def shared_cluster(request: pytest.FixtureRequest, session_cluster: Cluster) -> 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--keep-files", action="store_true", help="keep each sandbox's directory")
+    group = parser.getgroup("test_promises.py")
+    group.addoption("--seed", type=int, default=1, help="selects the faults and the decisions")
+    group.addoption("--duration-s", type=int, default=40, help="the least duration of the faults")
+    group.addoption("--fleet-size", type=int, default=60, help="simulated robots in each cell")
 
 
 @pytest.hookimpl(wrapper=True)

@@ -1,0 +1,1 @@
+"""The check across cells: detections, end times, moves and proxied vehicles."""
