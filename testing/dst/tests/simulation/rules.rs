@@ -81,7 +81,9 @@ fn submit_with_overlap(start_ms: u64) -> Result<Simulation> {
     let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
     inject_at_replicas(&mut simulation, 0..7, |node| Fault::SetClockOffset(node, 50))?;
     simulation.inject_fault(Fault::FixDelay(95))?;
-    simulation.run_for(Duration::from_millis(start_ms))?;
+    // The restart ends the timers, chains and estimates that random delays have shaped.
+    inject_at_replicas(&mut simulation, 0..7, Fault::Restart)?;
+    simulation.run_for(Duration::from_millis(4000 + start_ms))?;
     cut_off_robots(&mut simulation)?;
     simulation.inject_fault(Fault::Kill(Node::Replica(6)))?;
     // The measured round trips remain, and receipts that travel fast leave the least margin.
@@ -116,21 +118,17 @@ fn r2_pause_or_restart_during_an_overlap_does_not_extend_the_old_header() -> Res
 
 #[test]
 fn r2_receipt_delay_starts_after_the_overlap_between_distant_replicas() -> Result<()> {
-    let mut delayed_count = 0;
-    // In one of the runs, no clock probe falls between the submission and the commit.
     for start_ms in [2000, 2125] {
         let mut simulation = submit_with_overlap(start_ms)?;
         simulation.run_for(Duration::from_millis(1150))?;
-        delayed_count += simulation.count_pending_decisions();
+        assert_eq!(simulation.count_pending_decisions(), 1);
         simulation.run_for(Duration::from_secs(4))?;
         let report = simulation.finish()?;
-        // Only the chains' phases remain random, which costs at most one attestation interval.
         assert!(
-            (2245.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
+            (2345.0..=2350.0).contains(&report.assembled_expiry_after_ack_max_ms),
             "{report:?}"
         );
     }
-    assert!(delayed_count > 0);
     Ok(())
 }
 
