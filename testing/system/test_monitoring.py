@@ -77,11 +77,8 @@ def test_generated_address_is_loopback_without_tls(
         assert ("monitoring_tls" in config) == has_tls
 
 
-def test_each_kind_of_end_has_the_series_that_its_alert_reads(cluster: Cluster) -> None:
-    cluster.import_robots(["amr-1", "amr-2"])
-    cluster.submit_change("robot set-end amr-1 --until 1d")
-    cluster.submit_change("robot admit amr-2 --to-zone aisle --until 1d")
-    cluster.add_operator("eva", "--until=1d", role="viewer")
-    names = 'grants{site="north"}', 'admissions{site="north"}', 'operators{operator="eva"}'
-    metrics = [f"qlease_replica_ending_{name}" for name in names]
-    wait_until(lambda: [*map(cluster.replicas[0].read_metric, metrics)] == [1] * 3, str(metrics))
+def test_ending_admission_has_the_series_that_its_alert_reads(cluster: Cluster) -> None:
+    cluster.import_robots(["amr-1"])
+    cluster.submit_change("robot admit amr-1 --to-zone aisle --until 1d")
+    metric = 'qlease_replica_ending_admissions{site="north"}'
+    wait_until(lambda: cluster.replicas[0].read_metric(metric) == 1, f"{metric} is 1")

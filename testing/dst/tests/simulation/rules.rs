@@ -79,7 +79,9 @@ fn r2_receipt_delay_bounds_the_trust_of_cut_off_robots() -> Result<()> {
 /// overlap has its longest duration. Each clock is as fast as R7 allows, and no delay is random.
 fn submit_with_overlap(start_ms: u64) -> Result<Simulation> {
     let mut simulation = start_simulation(CHAIN_DURATION_MS)?;
-    inject_at_replicas(&mut simulation, 0..7, |node| Fault::SetClockOffset(node, 50))?;
+    inject_at_replicas(&mut simulation, 0..7, |node| {
+        Fault::SetClockOffset(node, 50)
+    })?;
     simulation.inject_fault(Fault::FixDelay(95))?;
     // The restart ends the timers, chains and estimates that random delays have shaped.
     inject_at_replicas(&mut simulation, 0..7, Fault::Restart)?;
