@@ -31,3 +31,16 @@ The architecture page now introduces each term in prose, in the order in which a
 
 A second implementation of the replica could not copy its timers from the manual. The lease format, the archive format and the
 rules are complete, because independent verifiers and the formal model rest on them.
+
+## The second cut
+
+With cells, detections and the proxy, the README and `docs/` had 46,300 words, against a limit of 37,000. They now have about 36,500.
+
+| Content | Words saved | Now in |
+|---|--:|---|
+| Wire layouts, timers and thresholds of the radio, sessions, feeds and the replica | 6,000 | The doc comments of the types and constants, to which the pages link |
+| Figures of the earlier radio protocol, and the method that each page repeated | 1,900 | [earlier-figures.md](earlier-figures.md), and once in `docs/performance.md` |
+| Options, storage internals and the states of an operation | 1,900 | `--help`, doc comments and the OpenAPI document |
+
+The pages had copied the layouts from the types, and the copies went out of date. The cost is that a second implementation of a robot or gateway
+needs the source. The runbook stayed whole, because a test carries out each of its passages.
