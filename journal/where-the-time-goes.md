@@ -94,7 +94,7 @@ The robots took 388 cores, 251 of them in the product's code, and the gateways 1
 | Worst steady renewal p99, on hosts that lost 15 to 30% | 975 | 174 |
 | Boot to first lease, p99 | 1,300 | **2,300** |
 
-The causes of the worse renewal and recovery are not known. The undisturbed sites differ between the runs.
+The undisturbed sites differ between the runs. A [later analysis](stall-downloads.md) has the causes of the worse renewal, recovery and boot.
 
 ## What stands in the way
 

@@ -76,6 +76,7 @@ pub(crate) fn create_samples(node: Node) -> Vec<Vec<u8>> {
                 ..Schedule::default()
             }),
             DeliveryItem::QueueDelay(Default::default()),
+            DeliveryItem::DownloadSpread(Default::default()),
             DeliveryItem::Introductions([0, 1, 2].map(GrantIndex).into()),
             DeliveryItem::ChainValues {
                 site_version,

@@ -170,7 +170,8 @@ pub(crate) const STALL_POLL_DELAY_MAX: Duration = Duration::from_millis(300);
 pub(crate) const INVALID_POLL_DELAY_MAX: Duration = Duration::from_millis(1500);
 /// Refusals, about 300 ms, after which every robot of the site is waiting for the same certificate.
 pub(crate) const STALL_REFUSAL_COUNT: u32 = 4;
-/// Spreads their downloads at the end of the stall, on an idle channel. It is the airtime of 300 certificates.
+/// Spreads their downloads at the end of the stall, on an idle channel, unless a gateway advises less. It
+/// is the airtime of 300 certificates.
 pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(300);
 
 // Sessions.

@@ -299,6 +299,13 @@ impl RenewalClient {
         }
     }
 
+    /// Starts a download at the end of the present stall within `spread`, if that is less than the default.
+    pub(crate) fn limit_download_spread(&mut self, spread: Duration) {
+        for transfer in &mut self.transfers {
+            transfer.download_spread_max = spread;
+        }
+    }
+
     /// Applies the chain values of a push, if they extend the lease.
     pub(crate) fn extend_lease(
         &mut self,

@@ -54,6 +54,8 @@ pub(crate) struct Transfer {
     pub(crate) is_optional: bool,
     /// How much longer than a round trip the first reply may take.
     pub(crate) hold_duration: Duration,
+    /// A gateway's advice, which can only shorten the wait for a download after a stall.
+    pub(crate) download_spread_max: Duration,
     started_at: MonotonicTime,
     first_gateway: usize,
     /// The gateway of the latest request, if it is retained.
@@ -81,6 +83,7 @@ impl Transfer {
             query,
             is_optional: false,
             hold_duration: Duration::ZERO,
+            download_spread_max: Duration::MAX,
             started_at: now,
             first_gateway,
             forced_gateway: Some(first_gateway),
@@ -164,7 +167,7 @@ impl Transfer {
     /// Schedules the download from `gateway`, which announces the end of a stall.
     pub(crate) fn end_stall(&mut self, now: MonotonicTime, channel: &mut Channel, gateway: usize) {
         if self.sources[gateway].is_in_stall() && self.recovery_at.is_none() {
-            self.sources[gateway].not_before = now;
+            self.sources[gateway].record_stall_end(now);
             let time = self.compute_download_time(now, channel, gateway);
             self.schedule_download(gateway, time);
         }
@@ -437,7 +440,8 @@ impl Transfer {
             return now;
         }
         // The whole site downloads this certificate. Other gateways are asked again only if that fails.
-        let sample_time = || now + channel.sample_delay(channel.traffic.compute_recovery_spread());
+        let spread = (channel.traffic.compute_recovery_spread()).min(self.download_spread_max);
+        let sample_time = || now + channel.sample_delay(spread);
         let start = now.max(*self.recovery_at.get_or_insert_with(sample_time));
         for other in &mut self.sources {
             other.not_before = other.not_before.max(start + BACKUP_DELAY);

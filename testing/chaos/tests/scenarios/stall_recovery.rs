@@ -19,6 +19,19 @@ fn dense_access_point_recovers_from_a_stall_within_200_ms() {
     }
 }
 
+#[test]
+#[ignore = "takes over 10 s"]
+fn sites_that_need_a_download_recover_from_a_stall_within_500_ms() {
+    for seed in [6, 8, 11] {
+        let overrides = format!("seed = {seed}\n virtual_time = true");
+        let report =
+            Scenario::read_file("scale/stall-among-decisions", &overrides).run_without_violation();
+        // A push of chain values alone takes at most 120 ms.
+        report.assert_at_least("recovery_ms", 150.0);
+        report.assert_at_most("recovery_ms", 500.0);
+    }
+}
+
 /// Runs two access points of `stall-on-a-tenth` on three seeds, with the keys in `fault` instead of its stall.
 fn run_on_a_tenth(fault: &str, decisions_per_minute: u32) -> impl Iterator<Item = Report> {
     (1..=3).map(move |seed| {

@@ -67,6 +67,8 @@ pub enum DeliveryItem {
     QueueDelay(QueueDelay),
     /// The gateway serves robots with poses, and no other gateway forwards this robot's syncs to it.
     CopyRequest,
+    /// Precedes the refusal in a stall: the time that the downloads of all robots need, if its end causes any.
+    DownloadSpread(QueueDelay),
 }
 
 /// A gateway's advice on when to sync. The robot bounds every field.
@@ -94,6 +96,7 @@ const TABLE_TYPE: u8 = 8;
 const QUEUE_DELAY_TYPE: u8 = 9;
 const PENDING_REMOVAL_TYPE: u8 = 12;
 const COPY_REQUEST_TYPE: u8 = 13;
+const DOWNLOAD_SPREAD_TYPE: u8 = 14;
 
 impl BorshSerialize for DeliveryItem {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
@@ -122,6 +125,7 @@ impl BorshSerialize for DeliveryItem {
             }
             Self::Schedule(schedule) => (SCHEDULE_TYPE, schedule).serialize(writer),
             Self::QueueDelay(delay) => (QUEUE_DELAY_TYPE, delay).serialize(writer),
+            Self::DownloadSpread(spread) => (DOWNLOAD_SPREAD_TYPE, spread).serialize(writer),
             Self::CopyRequest => COPY_REQUEST_TYPE.serialize(writer),
             Self::Table(reply) => (TABLE_TYPE, reply).serialize(writer),
             Self::Introductions(indexes) => {
@@ -158,6 +162,7 @@ impl BorshDeserialize for DeliveryItem {
             INTRODUCTIONS_TYPE => Self::Introductions(read_indexes(reader)?),
             QUEUE_DELAY_TYPE => Self::QueueDelay(QueueDelay::deserialize_reader(reader)?),
             COPY_REQUEST_TYPE => Self::CopyRequest,
+            DOWNLOAD_SPREAD_TYPE => Self::DownloadSpread(QueueDelay::deserialize_reader(reader)?),
             TABLE_TYPE => Self::Table(TableReply::deserialize_reader(reader)?),
             item_type => {
                 return Err(create_data_error(format_args!(

@@ -59,6 +59,7 @@ impl PeerSet {
             | DeliveryItem::Refusal(_)
             | DeliveryItem::ChainValues { .. }
             | DeliveryItem::QueueDelay(_)
+            | DeliveryItem::DownloadSpread(_)
             | DeliveryItem::Schedule(_) => return,
         };
         self.statistics.dropped_datagram_count += u64::from(result.is_err());

@@ -194,6 +194,9 @@ impl Robot {
                 DeliveryItem::QueueDelay(delay) => {
                     (self.renewal.channel.traffic).raise_queue_delay(now, gateway, delay)
                 }
+                DeliveryItem::DownloadSpread(spread) => {
+                    self.renewal.limit_download_spread(spread.to_duration())
+                }
                 DeliveryItem::Removed { peer, .. }
                     if peer == self.robot_id && self.has_only_unpinned_keys() => {}
                 DeliveryItem::ChainValues {

@@ -214,6 +214,12 @@ impl Source {
         self.discard_progress();
     }
 
+    /// Permits requests again. A refusal that the push has overtaken would cancel the download.
+    pub(super) fn record_stall_end(&mut self, now: MonotonicTime) {
+        self.not_before = now;
+        self.requests.retain(|request| request.selects_fragments);
+    }
+
     /// Permits a request at once the first time. A gateway that rejects again is polled.
     pub(super) fn handle_cookie_rejection(&mut self, now: MonotonicTime, channel: &mut Channel) {
         if core::mem::replace(&mut self.has_rejected_cookie, true) {

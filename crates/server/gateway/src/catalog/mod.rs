@@ -6,6 +6,7 @@ mod documents;
 mod epochs;
 mod offer;
 mod site;
+mod stall_end;
 mod table;
 mod tree;
 
@@ -25,6 +26,7 @@ use self::documents::Documents;
 use self::epochs::EpochHistory;
 pub(crate) use self::offer::{Candidate, Offer, RELATIVE_OBJECT_FLAG, SignerSet};
 pub(crate) use self::site::{GrantChanges, Site, SiteTransition};
+pub(crate) use self::stall_end::StallEnd;
 pub(crate) use self::tree::{Boundary, PartialTree};
 
 /// How long a superseded offer or a time batch stays available for retransmissions.
@@ -105,8 +107,8 @@ pub(crate) struct Catalog {
     pub(crate) time_batch_count: u64,
     /// When this process first had a certificate.
     pub(crate) first_certificate_time: Option<MonotonicTime>,
-    /// When the expiry last advanced after a stall, which may span an epoch change.
-    pub(crate) stall_end_time: Option<MonotonicTime>,
+    /// The end of the last stall, which may span an epoch change.
+    pub(crate) stall_end: Option<StallEnd>,
     current_offer: Option<Offer>,
     /// Oldest first, each with the time at which it was superseded.
     superseded_offers: VecDeque<(MonotonicTime, Offer)>,
@@ -128,7 +130,7 @@ impl Catalog {
             timing: bundle.timing,
             time_batch_count: 0,
             first_certificate_time: None,
-            stall_end_time: None,
+            stall_end: None,
             current_offer: None,
             superseded_offers: VecDeque::new(),
             closed_offers: VecDeque::new(),
@@ -162,15 +164,12 @@ impl Catalog {
                 self.first_certificate_time.get_or_insert(now);
                 let closed = self.closed_offers.back().map(|(_, offer)| offer);
                 let previous = self.current_offer.as_ref().or(closed);
-                let was_stalled =
-                    previous.is_some_and(|offer| offer.get_stall_duration(now).is_some());
+                let stall_end = previous.and_then(|offer| StallEnd::from_stalled_offer(now, offer));
                 self.update_offers(now, candidates, quorum_size);
-                if was_stalled
-                    && self
-                        .get_last_refresh()
-                        .is_some_and(|refresh| refresh.monotonic == now)
-                {
-                    self.stall_end_time = Some(now);
+                if let Some(offer) = &self.current_offer {
+                    self.stall_end = (stall_end.filter(|_| offer.refresh_time == now))
+                        .or(self.stall_end)
+                        .map(|end| end.review_offer(now, offer));
                 }
                 self.update_clock_offset(now);
             }

@@ -134,6 +134,12 @@ impl Offer {
         2 * held.count() > self.quorum_size
     }
 
+    /// Returns whether no candidate is so far behind `expiry` that a download would replace it.
+    pub(super) fn has_only_fresh_candidates(&self, expiry: WallTime) -> bool {
+        let mut candidates = self.candidates.iter();
+        candidates.all(|candidate| candidate.expiry + EXPIRY_TOLERANCE >= expiry)
+    }
+
     /// Iterates over the newest chain value of each candidate.
     pub(crate) fn iter_links(&self) -> impl Iterator<Item = (ReplicaId, ChainExtension)> {
         let candidates = self.candidates.iter();

@@ -255,7 +255,8 @@ impl FeedDriver {
             );
             catalog.apply_publication(now, publication);
         }
-        has_work_for_responders |= catalog.stall_end_time == Some(now);
+        has_work_for_responders |=
+            (catalog.stall_end).is_some_and(|end| [end.time, end.settled_at].contains(&now));
         self.shared.metrics.record_catalog(now, &catalog);
         let epoch = catalog.epochs.get_current_epoch();
         drop(catalog);

@@ -136,6 +136,12 @@ impl RobotAdmission {
         self.advice
     }
 
+    /// Counts the robots at this robot's access point.
+    pub(super) fn count_channel_members(&self) -> u32 {
+        let access_point = self.access_point.as_ref();
+        access_point.map_or(0, |(_, access_point)| access_point.count_members())
+    }
+
     /// Takes the sample of a `sync` from the session in `slot`, and updates the advice.
     ///
     /// Returns whether the sync is served. A retry is not while the previous reply is still in the

@@ -17,7 +17,7 @@ use crate::catalog::Site;
 /// The longest wait of a push.
 const PUSH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// The delay of a notice's repetition: longer than a 50 ms roaming gap.
-const NOTICE_REPEAT_DELAY: Duration = Duration::from_millis(60);
+pub(super) const NOTICE_REPEAT_DELAY: Duration = Duration::from_millis(60);
 /// How long a request or a key exchange makes the peer's next proof urgent.
 const AWAIT_DURATION: Duration = Duration::from_secs(1);
 /// How long a sync shows which gateway serves the robot: two periods and a retry.

@@ -2,37 +2,62 @@
 //!
 //! Chains outlast a stall, so one datagram renews the certificate that a robot holds, without a
 //! download, and robots need not poll. It goes only to robots that this gateway has just refused. If the
-//! chains have ended, that datagram starts the download.
+//! chains have ended or the site has changed, that datagram starts the download, after a random delay
+//! whose range the refusals have advised. `journal/stall-downloads.md` has the measurements.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use qlease_core::MonotonicTime;
-use qlease_core::session::{DeliveryItem, Schedule};
+use qlease_core::radio::RefusalReason;
+use qlease_core::session::{DeliveryItem, QueueDelay, SYNC_PERIOD_MAX, Schedule};
 
+use super::admission::RobotAdmission;
 use super::directory::SessionDirectory;
-use super::mailbox::PendingReply;
+use super::mailbox::{NOTICE_REPEAT_DELAY, PendingReply};
 use super::{DELIVERY_COUNT_MAX, DeliveryContext};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, StallEnd};
 
-/// The time from the first new expiry to the push, in which the other replicas' chain values arrive.
-const PUSH_DELAY: Duration = Duration::from_millis(50);
 /// After this time, every robot has synced.
 const PUSH_DURATION: Duration = Duration::from_secs(1);
-/// A robot that was refused earlier has found a lease elsewhere. In a stall its syncs take turns at its
-/// gateways, so two or three of them push.
-const REFUSAL_LIFETIME: Duration = Duration::from_millis(2500);
 
-/// The end of the latest stall that a thread has seen, and the slots that no thread has taken for it.
+/// In a stall a robot's syncs take turns at its gateways. The one that had the last sync pushes first, and the
+/// others after a roaming gap, which would lose simultaneous pushes together. A robot that was refused
+/// earlier still has found a lease elsewhere.
+const PASSES: [Pass; 2] = [
+    Pass {
+        delay: Duration::ZERO,
+        refusal_age_max: SYNC_PERIOD_MAX,
+    },
+    Pass {
+        delay: NOTICE_REPEAT_DELAY,
+        refusal_age_max: Duration::from_millis(2500),
+    },
+];
+
+/// The airtime of one download on an idle channel of 50 Mbit/s.
+const DOWNLOAD_AIRTIME: Duration = Duration::from_millis(1);
+/// The time in which two gateways send one download over links of 1 Gbit/s.
+const DOWNLOAD_SEND_DURATION: Duration = Duration::from_micros(16);
+
+/// One visit of all sessions.
+#[derive(Clone, Copy)]
+struct Pass {
+    delay: Duration,
+    refusal_age_max: Duration,
+}
+
+/// The end of the latest stall that a thread has seen, and for each of [`PASSES`] the slots that no thread has taken.
 #[derive(Debug, Default)]
-pub(super) struct RecoveryPush(Mutex<(MonotonicTime, Range<u32>)>);
+pub(super) struct RecoveryPush(Mutex<(MonotonicTime, [Range<u32>; 2])>);
 
 impl RecoveryPush {
     pub(super) fn poll_timeout(&self, catalog: &Catalog) -> Option<MonotonicTime> {
         let stall_end = find_recent_stall_end(catalog)?;
         let (seen_end, slots) = &*self.0.lock();
-        (*seen_end != stall_end || !slots.is_empty()).then_some(stall_end + PUSH_DELAY)
+        let is_pending = |slots: &Range<u32>| *seen_end != stall_end.time || !slots.is_empty();
+        Some(stall_end.settled_at + PASSES[slots.iter().position(is_pending)?].delay)
     }
 
     pub(super) fn push_chain_values(
@@ -41,18 +66,21 @@ impl RecoveryPush {
         context: &mut DeliveryContext,
     ) {
         let (now, catalog) = (context.now, context.catalog);
-        let Some(stall_end) = find_recent_stall_end(catalog).filter(|&end| end + PUSH_DELAY <= now)
+        let Some(stall_end) = find_recent_stall_end(catalog) else {
+            return;
+        };
+        let Some((pass, slots)) = self.take_slots(now, stall_end, directory.get_slot_limit())
         else {
             return;
         };
-        for slot in self.take_slots(stall_end, directory.get_slot_limit()) {
+        let is_due = |(refused_at, _): &mut _| stall_end.time < *refused_at + pass.refusal_age_max;
+        for slot in slots {
             if let Some(mut session) = directory.lock_slot(slot)
-                && let Some((refused_at, site_version)) = session.last_refusal.take()
-                && now < refused_at + REFUSAL_LIFETIME
+                && let Some((_, site_version)) = session.last_refusal.take_if(is_due)
                 && session.check_grant(&catalog.site) == Ok(None)
             {
                 let offer = catalog.find_offer_of_version(site_version);
-                let offer = offer.filter(|offer| offer.refresh_time >= stall_end);
+                let offer = offer.filter(|offer| offer.refresh_time >= stall_end.time);
                 let links = Vec::from_iter(offer.into_iter().flat_map(|offer| offer.iter_links()));
                 let reply = PendingReply {
                     last_items: vec![DeliveryItem::ChainValues {
@@ -67,14 +95,40 @@ impl RecoveryPush {
         }
     }
 
-    fn take_slots(&self, stall_end: MonotonicTime, slot_limit: u32) -> Range<u32> {
+    /// Takes the next slots of the first unfinished pass, if that is due.
+    fn take_slots(
+        &self,
+        now: MonotonicTime,
+        stall_end: StallEnd,
+        slot_limit: u32,
+    ) -> Option<(Pass, Range<u32>)> {
         let (seen_end, slots) = &mut *self.0.lock();
-        if std::mem::replace(seen_end, stall_end) != stall_end {
-            *slots = 0..slot_limit;
+        if std::mem::replace(seen_end, stall_end.time) != stall_end.time {
+            slots.fill(0..slot_limit);
         }
+        let mut passes = PASSES.into_iter().zip(slots);
+        let (pass, slots) = passes.find(|(_, slots)| slots.start < slots.end)?;
         let end = slots.end.min(slots.start + DELIVERY_COUNT_MAX as u32);
-        std::mem::replace(&mut slots.start, end)..end
+        (stall_end.settled_at + pass.delay <= now)
+            .then(|| (pass, std::mem::replace(&mut slots.start, end)..end))
     }
+}
+
+/// Returns the item that precedes `answer`, if that is a refusal in a stall.
+pub(super) fn create_spread_item(
+    directory: &SessionDirectory,
+    admission: &RobotAdmission,
+    answer: &DeliveryItem,
+) -> Option<DeliveryItem> {
+    if !matches!(answer, DeliveryItem::Refusal(refusal) if refusal.reason == RefusalReason::Stalled)
+    {
+        return None;
+    }
+    // A queue is the only sign of a slower channel.
+    let airtime = DOWNLOAD_AIRTIME + admission.get_advice().queue_delay.to_duration() / 4;
+    let spread = (airtime * admission.count_channel_members())
+        .max(DOWNLOAD_SEND_DURATION * directory.get_slot_limit());
+    Some(DeliveryItem::DownloadSpread(QueueDelay::new(spread)))
 }
 
 /// Tells the robots in `slots`, which admission or a silence has paused, to sync at once.
@@ -99,9 +153,9 @@ pub(super) fn resume_robots(
 }
 
 /// It spares the threads the lock at other times.
-fn find_recent_stall_end(catalog: &Catalog) -> Option<MonotonicTime> {
+fn find_recent_stall_end(catalog: &Catalog) -> Option<StallEnd> {
     let refresh_time = catalog.get_last_refresh()?.monotonic;
     catalog
-        .stall_end_time
-        .filter(|&end| refresh_time < end + PUSH_DURATION)
+        .stall_end
+        .filter(|end| refresh_time < end.time + PUSH_DURATION)
 }

@@ -17,7 +17,7 @@ use super::introductions::Path;
 use super::links::StoredProof;
 use super::mailbox::{Origin, PendingReply};
 use super::outages::OUTAGE_RANGE_MS;
-use super::recovery::resume_robots;
+use super::recovery::{create_spread_item, resume_robots};
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
 
@@ -124,8 +124,10 @@ impl SessionTable {
         if let Some(set) = &set {
             self.apply_set(&directory, context, &mut session, set, Origin::Direct);
         }
+        let spread_item = (lease_answer.as_ref())
+            .and_then(|answer| create_spread_item(&directory, &session.admission, answer));
         let mut reply = PendingReply {
-            last_items: Vec::from_iter(lease_answer),
+            last_items: Vec::from_iter(spread_item.into_iter().chain(lease_answer)),
             ..PendingReply::default()
         };
         if sync.kind == SyncKind::Extra

@@ -340,6 +340,9 @@ fn describe_item(item: &DeliveryItem) -> Option<String> {
             "ChainValues v{site_version} {:?}",
             Vec::from_iter(links.iter().map(|(replica, _)| replica.0))
         ),
+        DeliveryItem::DownloadSpread(spread) => {
+            format!("DownloadSpread {:?}", spread.to_duration())
+        }
         DeliveryItem::QueueDelay(delay) => format!("QueueDelay {:?}", delay.to_duration()),
         DeliveryItem::Schedule(schedule) if schedule.outage_ms == 0 => return None,
         DeliveryItem::Schedule(schedule) => format!("Outage {}", schedule.outage_ms),

@@ -331,19 +331,35 @@ fn outage_of_the_whole_site_is_not_reported() {
 
 #[test]
 fn end_of_a_stall_pushes_chain_values_once_to_the_robots_that_were_refused() {
+    let mut fleet = create_stalled_fleet();
+    fleet.harness.send_extensions(ALL);
+    fleet.assert_deliveries(0, &["2: ChainValues v1 [0, 1, 2, 3, 4, 5, 6]"]);
+    // Another gateway has had a later sync of robot 1, and pushes first.
+    fleet.assert_deliveries(59, &[]);
+    fleet.assert_deliveries(1, &["1: ChainValues v1 [0, 1, 2, 3, 4, 5, 6]"]);
+    fleet.assert_deliveries(2000, &[]);
+}
+
+#[test]
+fn push_after_a_stall_waits_50_ms_for_the_values_of_slower_replicas() {
+    let mut fleet = create_stalled_fleet();
+    fleet.harness.send_extensions(0..6);
+    fleet.assert_deliveries(49, &[]);
+    fleet.assert_deliveries(1, &["2: ChainValues v1 [0, 1, 2, 3, 4, 5]"]);
+}
+
+/// Returns a fleet whose three robots were refused 3.5, 1 and 0.5 s ago.
+fn create_stalled_fleet() -> ScriptedFleet {
     let mut fleet = ScriptedFleet::new(3);
     let mut robot = TestRobot::new(0);
     fleet.harness.renew_lease(&mut robot).unwrap();
     (fleet.template.kind, fleet.template.site_version) = (SyncKind::Poll, SiteVersion(1));
     fleet.template.lease = Some(create_lease_request(&robot));
-    for (robot, duration_ms) in [(0, 2500), (1, 1000)] {
+    for (robot, duration_ms) in [(0, 2500), (1, 500), (2, 500)] {
         assert_eq!(fleet.send_items(robot, []), Outcome::Refusal);
         fleet.take_deliveries(duration_ms);
     }
-    fleet.harness.send_extensions(ALL);
-    fleet.assert_deliveries(49, &[]);
-    fleet.assert_deliveries(1, &["1: ChainValues v1 [0, 1, 2, 3, 4, 5, 6]"]);
-    fleet.assert_deliveries(2000, &[]);
+    fleet
 }
 
 #[test]

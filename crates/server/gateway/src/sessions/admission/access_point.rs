@@ -243,6 +243,10 @@ impl AccessPoint {
         }
     }
 
+    pub(super) fn count_members(&self) -> u32 {
+        self.members.lock().all.len() as u32
+    }
+
     pub(super) fn insert_member(&self, slot: u32) {
         self.update_members(|members| members.all.insert(slot));
     }
