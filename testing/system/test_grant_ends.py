@@ -101,17 +101,42 @@ def test_import_ignores_no_column_that_may_be_an_end(cluster: Cluster) -> None:
         Path("rented.csv").write_text(f"id,site,zones,key_hash,{names}\n{row}\n")
         return "rented.csv"
 
-    for name in "End", "Valid to", "contractEnd", "Expiration", "ends_at", "Until (UTC)":
-        for cell in "03/04/2099", "2099-03-04T17:00:00+02:00":
+    for name in (
+        "End",
+        "Valid to",
+        "contractEnd",
+        "Until (UTC)",
+        "Gültig bis",
+        "有効期限",
+        "Vendor date",
+    ):
+        for cell in "03/04/2099", "2099-03-04T17:00:00+02:00", "4. März 2020", "46450":
             result = cluster.submit_change("robot import", write_file(name, cell), check=False)
             assert f'column "{name}" holds "{cell}"' in result.stderr
+            assert (
+                f'--until-column "{name}". Otherwise pass --ignore-column "{name}"' in result.stderr
+            )
     assert cluster.get_robot_statuses() == {}
-    for names, cells in [
-        ("Vendor date", "2099-03-04"),
-        ("End effector,Assigned to", "gripper,Anna Maria Lee"),
-        ("Warranty end,until", "2099-03-04,"),
+    for names, cells, options in [
+        ("Purchase date", "2024-03-04", ""),
+        ("Kaufdatum", "4.3.2024", "--ignore-column kaufdatum"),
+        ("End effector,Assigned to", "gripper,Anna Maria Lee", ""),
+        ("Warranty end,until", "2099-03-04,", ""),
     ]:
-        assert cluster.read_json("robot import --dry-run", write_file(names, cells))["new_count"]
+        result = cluster.run_qlease(f"robot import --dry-run {options}", write_file(names, cells))
+        assert "1 new" in result.stdout and "with an end" not in result.stdout
+
+    file = write_file("Kaufdatum,Mietende", "4.3.2024,4.3.2099")
+    for options, expected in [
+        ("--ignore-column Kaufdatum", '--until-column "Mietende"'),
+        ("--until-column Ende", 'header has no column "Ende"'),
+    ]:
+        assert (
+            expected
+            in cluster.submit_change("robot import", file, *options.split(), check=False).stderr
+        )
+    cluster.submit_change("robot import --until-column Mietende", file)
+    assert read_robot(cluster, "amr-1")["until"] == "2099-03-05T00:00:00.000Z"
 
 
 def test_report_of_a_later_end_announces_no_removed_trust(cluster: Cluster) -> None:

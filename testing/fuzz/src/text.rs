@@ -43,6 +43,7 @@ pub(crate) fn check_text(input: &[u8]) -> bool {
     let options = DateOptions {
         order: Some(DateOrder::MonthDayYear),
         time_zone: find_time_zone("America/New_York").ok(),
+        ..DateOptions::default()
     };
     let is_csv = parse_inventory(input).is_ok() | parse_dated_inventory(input, &options).is_ok();
     let Ok(text) = str::from_utf8(input) else {

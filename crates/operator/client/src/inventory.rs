@@ -4,6 +4,7 @@ mod csv_reader;
 mod csv_writer;
 mod dates;
 mod import;
+mod possible_ends;
 mod retired_keys;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ pub(crate) use self::csv_writer::{AUDIT_HEADER, CELL_COLUMN, INVENTORY_HEADER, T
 pub use self::csv_writer::{write_audit_csv, write_inventory_csv};
 pub use self::dates::{DateOptions, DateOrder, find_time_zone};
 pub use self::import::{ExistingRobots, ImportPlan, plan_import};
+pub use self::possible_ends::PossibleEnds;
 use crate::{InputError, SiteDirectory};
 
 /// The content of a CSV file.

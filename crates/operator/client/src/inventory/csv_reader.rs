@@ -6,7 +6,8 @@ use csv::StringRecord;
 use qlease_core::{Digest, RobotId};
 use qlease_registry::{Labels, RobotStatus};
 
-use super::dates::{DateColumn, DateOptions, has_date_form};
+use super::dates::{DateColumn, DateOptions};
+use super::possible_ends::{PossibleEnds, find_possible_ends};
 use super::{
     Inventory, InventoryRow, NamedEnrolment, NamedTerms, RowError, compose_text,
     iter_composed_pairs,
@@ -36,6 +37,10 @@ pub enum CsvError {
     MissingColumn { line: u64, column: &'static str },
     #[error("line {line}: header has the column {column:?} twice")]
     DuplicateColumn { line: u64, column: &'static str },
+    #[error("line {line}: header has no column {name:?}, which --until-column names")]
+    MissingEndColumn { line: u64, name: String },
+    #[error("{0}")]
+    AmbiguousEnd(PossibleEnds),
     #[error(transparent)]
     Syntax(#[from] csv::Error),
 }
@@ -48,15 +53,22 @@ pub fn parse_inventory(bytes: &[u8]) -> Result<Inventory, CsvError> {
 /// Parses `bytes`. An invalid row becomes an entry of [`Inventory::errors`].
 pub fn parse_dated_inventory(bytes: &[u8], options: &DateOptions) -> Result<Inventory, CsvError> {
     let text = decode_text(bytes)?;
+    let find_header = |text| find_header(text, options);
     let (header, records) = find_header(&text)?;
     let has_ends = header.indexes.contains_key(&Column::Until);
+    if !has_ends {
+        let rows = find_header(&text)?.1.flatten();
+        if let Some(ends) = find_possible_ends(&header.list_unknown_columns(options), rows) {
+            return Err(CsvError::AmbiguousEnd(ends));
+        }
+    }
     let end_records = find_header(&text)?.1.take_while(|_| has_ends).flatten();
     let end_cells = end_records.map(|(_, record)| header.get_cell(&record, Column::Until).into());
     let dates = DateColumn::new(options, end_cells);
     let mut inventory = Inventory::default();
     let mut duplicates = DuplicateDetector::default();
     // A comment marker makes a cell of any other column invalid.
-    let can_hide_comment = Column::from_name(&header.names[0]).is_none()
+    let can_hide_comment = !header.is_read(0)
         && !find_header(&text)?
             .1
             .flatten()
@@ -89,11 +101,14 @@ pub fn parse_dated_inventory(bytes: &[u8], options: &DateOptions) -> Result<Inve
             Err(message) => inventory.errors.push(RowError { line, message }),
         }
     }
-    let ignored_names = header
-        .names
-        .iter()
-        .filter(|name| !name.is_empty() && Column::from_name(name).is_none());
-    inventory.ignored_columns = ignored_names.map(String::from).collect();
+    let names = header
+        .list_unknown_columns(options)
+        .into_iter()
+        .map(|(_, name)| name);
+    inventory.ignored_columns = names
+        .filter(|name| !name.is_empty())
+        .map(String::from)
+        .collect();
     Ok(inventory)
 }
 
@@ -117,14 +132,17 @@ fn compose_labels(labels: Labels) -> Labels {
 type NumberedRecord = csv::Result<(u64, StringRecord)>;
 
 /// The header is the first row with two known column names, which also identifies the delimiter.
-fn find_header(text: &str) -> Result<(Header, impl Iterator<Item = NumberedRecord>), CsvError> {
+fn find_header<'a>(
+    text: &'a str,
+    options: &DateOptions,
+) -> Result<(Header, impl Iterator<Item = NumberedRecord> + use<'a>), CsvError> {
     for delimiter in DELIMITERS {
         let mut records = read_records(text, delimiter);
         let mut candidates = records.by_ref().take(PREAMBLE_ROW_COUNT_MAX).flatten();
         if let Some((line, names)) =
             candidates.find(|(_, names)| names.iter().filter_map(Column::from_name).count() > 1)
         {
-            return Ok((Header::new(line, names)?, records));
+            return Ok((Header::new(line, names, options)?, records));
         }
     }
     Err(CsvError::MissingHeader)
@@ -158,23 +176,15 @@ pub(crate) fn normalize_column_name(name: &str) -> String {
         .to_lowercase()
 }
 
-/// Returns whether the column `name` has a word such as those of "Valid to" or "contractEnd".
-fn has_end_word(name: &str) -> bool {
-    let mut spaced_name = String::new();
-    for (previous, character) in " ".chars().chain(name.chars()).zip(name.chars()) {
-        if previous.is_lowercase() && character.is_uppercase() {
-            spaced_name.push(' ');
-        }
-        spaced_name.extend(character.to_lowercase());
-    }
-    let mut words = spaced_name.split(|character: char| !character.is_alphabetic());
-    words.any(|word| {
-        [
-            "end", "ends", "ending", "until", "till", "to", "thru", "through", "validity",
-        ]
-        .contains(&word)
-            || word.starts_with("expir")
-    })
+/// Returns whether the header's `name` is the one that an option gives as `given_name`.
+fn is_same_name(name: &str, given_name: &str) -> bool {
+    let normalized_name = normalize_column_name(name);
+    name == given_name
+        || !normalized_name.is_empty() && normalized_name == normalize_column_name(given_name)
+}
+
+fn is_ignored_by_option(name: &str, options: &DateOptions) -> bool {
+    (options.ignored_columns.iter()).any(|given_name| is_same_name(name, given_name))
 }
 
 /// Returns whether `cell` starts a comment, and is not a spreadsheet's error value.
@@ -220,6 +230,17 @@ impl Column {
         })
     }
 
+    /// Does [`Self::from_name`], but `options` decide which column has the ends.
+    fn identify_column(name: &str, options: &DateOptions) -> Option<Self> {
+        match (Self::from_name(name), &options.end_column) {
+            (None | Some(Self::Until), Some(end_name)) => {
+                is_same_name(name, end_name).then_some(Self::Until)
+            }
+            (Some(Self::Until), None) if is_ignored_by_option(name, options) => None,
+            (column, _) => column,
+        }
+    }
+
     fn get_name(self) -> &'static str {
         match self {
             Self::Id => "id",
@@ -238,15 +259,13 @@ impl Column {
 struct Header {
     names: StringRecord,
     indexes: HashMap<Column, usize>,
-    /// The ignored columns whose names suggest an end, if none is [`Column::Until`].
-    possible_end_indexes: Vec<usize>,
 }
 
 impl Header {
-    fn new(line: u64, names: StringRecord) -> Result<Self, CsvError> {
+    fn new(line: u64, names: StringRecord, options: &DateOptions) -> Result<Self, CsvError> {
         let mut indexes = HashMap::new();
         for (index, name) in names.iter().enumerate() {
-            if let Some(column) = Column::from_name(name)
+            if let Some(column) = Column::identify_column(name, options)
                 && indexes.insert(column, index).is_some()
             {
                 return Err(CsvError::DuplicateColumn {
@@ -255,11 +274,14 @@ impl Header {
                 });
             }
         }
-        let possible_end_indexes = Vec::from_iter((0..names.len()).filter(|&index| {
-            !indexes.contains_key(&Column::Until)
-                && Column::from_name(&names[index]).is_none()
-                && has_end_word(&names[index])
-        }));
+        if let Some(name) = &options.end_column
+            && !indexes.contains_key(&Column::Until)
+        {
+            return Err(CsvError::MissingEndColumn {
+                line,
+                name: name.clone(),
+            });
+        }
         match Column::REQUIRED
             .iter()
             .find(|column| !indexes.contains_key(column))
@@ -268,12 +290,22 @@ impl Header {
                 line,
                 column: column.get_name(),
             }),
-            None => Ok(Self {
-                names,
-                indexes,
-                possible_end_indexes,
-            }),
+            None => Ok(Self { names, indexes }),
         }
+    }
+
+    fn is_read(&self, index: usize) -> bool {
+        self.indexes.values().any(|&known| known == index)
+    }
+
+    /// Lists the index and name of each column that is not read, unless `options` name it.
+    fn list_unknown_columns(&self, options: &DateOptions) -> Vec<(usize, &str)> {
+        let columns = self.names.iter().enumerate();
+        Vec::from_iter(
+            columns.filter(|(index, name)| {
+                !self.is_read(*index) && !is_ignored_by_option(name, options)
+            }),
+        )
     }
 
     /// Detects cell boundaries that differ from those that the file's author intended.
@@ -333,7 +365,6 @@ impl Header {
         } else {
             status
         };
-        self.check_ignored_ends(record)?;
         let has_enrolment =
             status == RobotStatus::Active || !self.get_cell(record, Column::KeyHash).is_empty();
         if has_enrolment && status == RobotStatus::Unenrolled {
@@ -362,7 +393,7 @@ impl Header {
     /// Returns the status of a row without one, unless an ignored column contradicts it.
     fn get_default_status(&self, record: &StringRecord) -> Result<RobotStatus, String> {
         for (index, (name, cell)) in self.names.iter().zip(record).enumerate() {
-            if !self.indexes.values().any(|&known| known == index)
+            if !self.is_read(index)
                 && let Ok(RobotStatus::Revoked | RobotStatus::Retired) =
                     normalize_column_name(cell).parse()
             {
@@ -372,18 +403,6 @@ impl Header {
             }
         }
         Ok(RobotStatus::Active)
-    }
-
-    /// Fails if an ignored column may hold the grant's end, because the robot would be trusted without one.
-    fn check_ignored_ends(&self, record: &StringRecord) -> Result<(), String> {
-        let mut indexes = self.possible_end_indexes.iter();
-        match indexes.find(|&&index| record.get(index).is_some_and(has_date_form)) {
-            Some(&index) => Err(format!(
-                "column {:?} holds {:?}, but a row without an end is trusted indefinitely; name that column \"until\" if it ends the grant, and otherwise delete it or add an empty column \"until\"",
-                &self.names[index], &record[index]
-            )),
-            None => Ok(()),
-        }
     }
 
     fn parse_enrolment(

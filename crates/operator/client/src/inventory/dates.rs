@@ -19,6 +19,10 @@ pub struct DateOptions {
     pub order: Option<DateOrder>,
     /// The zone of dates, and of times without an offset. Without one, dates are in UTC.
     pub time_zone: Option<TimeZone>,
+    /// The name of the column whose dates end the grants, if it is not a usual one.
+    pub end_column: Option<String>,
+    /// The names of columns whose dates end no grant.
+    pub ignored_columns: Vec<String>,
 }
 
 /// The order of day, month and year.
@@ -226,12 +230,6 @@ impl DateCell {
     }
 }
 
-/// Returns whether `cell` is a date in any order, with or without a time.
-pub(super) fn has_date_form(cell: &str) -> bool {
-    DateCell::split(&clean_cell(cell))
-        .is_some_and(|cell| (DateOrder::ALL.iter()).any(|&order| cell.read_date(order).is_some()))
-}
-
 /// Removes invisible characters, and replaces each kind of space with the plain one.
 fn clean_cell(cell: &str) -> String {
     let text = remove_invisible_characters(&cell.replace(char::is_whitespace, " "));
@@ -318,6 +316,7 @@ mod tests {
         let options = DateOptions {
             order: Some(DateOrder::DayMonthYear),
             time_zone: TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").ok(),
+            ..DateOptions::default()
         };
         for (cell, expected) in [
             ("03/04/2027", Some("2027-04-03T22:00:00.000Z")),

@@ -37,6 +37,12 @@ pub struct ImportArguments {
     /// The zone of dates and times without an offset, such as Europe/Berlin [default: UTC for dates]
     #[arg(long, value_name = "NAME")]
     time_zone: Option<String>,
+    /// The column whose dates end the grants [default: until, expires at, or a similar English name]
+    #[arg(long, value_name = "NAME")]
+    until_column: Option<String>,
+    /// A column whose dates end no grant; can be repeated
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
     #[command(flatten)]
     decision: DecisionArguments,
 }
@@ -58,6 +64,8 @@ pub async fn import_robots(
     let bytes = read_file(path, CSV_SIZE_MAX)?;
     let options = DateOptions {
         order: arguments.date_order,
+        end_column: arguments.until_column.clone(),
+        ignored_columns: arguments.ignore_column.clone(),
         time_zone: arguments
             .time_zone
             .as_deref()

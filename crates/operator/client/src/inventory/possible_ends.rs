@@ -1,0 +1,303 @@
+//! Finds the unknown columns of an inventory that may hold the ends of grants.
+//!
+//! A name in an unknown language does not say whether its dates are ends, and a robot that is enrolled
+//! without its end stays trusted. So the cells decide, by their digits alone. This accepts more forms than
+//! the reader of dates does, because a false alarm costs only an option.
+
+use std::fmt;
+
+use csv::StringRecord;
+
+use super::normalize_column_name;
+use crate::input::remove_invisible_characters;
+
+/// The normalized names, without "date", "at" or "on", of events that end no grant.
+const OTHER_DATE_NAMES: &str = "purchase purchased bought order ordered delivery delivered manufacture \
+    manufactured manufacturing build built install installed installation commissioning commissioned \
+    created creation added updated lastupdated modified lastmodified lastseen lastservice lastmaintenance \
+    lastinspection start firmware firmwareversion softwareversion version serial serialnumber price";
+
+/// The columns that may hold ends, each with its first such cell.
+#[derive(Debug)]
+pub struct PossibleEnds(Vec<Example>);
+
+#[derive(Debug)]
+struct Example {
+    line: u64,
+    name: String,
+    cell: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum CellKind {
+    /// It has no digit.
+    Text,
+    /// It has a day, a month and a year.
+    Date,
+    /// It is a date only if the column has no [`Self::OtherNumber`]: a month, a serial date or a Unix time.
+    PossibleDate,
+    OtherNumber,
+}
+
+/// Examines the `columns`, each an index and a name, of `rows`.
+pub(super) fn find_possible_ends(
+    columns: &[(usize, &str)],
+    rows: impl Iterator<Item = (u64, StringRecord)>,
+) -> Option<PossibleEnds> {
+    let columns = columns.iter().filter(|(_, name)| !is_other_date_name(name));
+    // For each column: its last relevant kind, and the cell that shows a date.
+    let mut states = Vec::from_iter(columns.map(|column| (column, CellKind::Text, None)));
+    if states.is_empty() {
+        return None;
+    }
+    for (line, record) in rows {
+        for ((index, name), column_kind, example) in &mut states {
+            let Some(cell) = record
+                .get(*index)
+                .filter(|cell| *column_kind != CellKind::Date && cell != name)
+            else {
+                continue;
+            };
+            match (classify_cell(cell), *column_kind) {
+                (CellKind::OtherNumber, _) => {
+                    (*column_kind, *example) = (CellKind::OtherNumber, None)
+                }
+                (kind @ CellKind::Date, _) | (kind @ CellKind::PossibleDate, CellKind::Text) => {
+                    let (name, cell) = (name.to_string(), cell.into());
+                    (*column_kind, *example) = (kind, Some(Example { line, name, cell }));
+                }
+                _ => {}
+            }
+        }
+    }
+    let examples = Vec::from_iter(states.into_iter().filter_map(|(.., example)| example));
+    (!examples.is_empty()).then_some(PossibleEnds(examples))
+}
+
+impl fmt::Display for PossibleEnds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for Example { line, name, cell } in &self.0 {
+            write!(
+                formatter,
+                "line {line}: column {name:?} holds {cell:?}, which may be the end of the grant. "
+            )?;
+        }
+        let end_name = match &self.0[..] {
+            [example] => format!("{:?}", example.name),
+            _ => "NAME".into(),
+        };
+        write!(
+            formatter,
+            "A robot without an end is trusted indefinitely, so nothing is imported. To end the grants on those dates, pass --until-column {end_name}. Otherwise pass"
+        )?;
+        (self.0.iter())
+            .try_for_each(|example| write!(formatter, " --ignore-column {:?}", example.name))
+    }
+}
+
+fn is_other_date_name(name: &str) -> bool {
+    let name = normalize_column_name(name);
+    OTHER_DATE_NAMES.split(' ').any(|event| {
+        matches!(name.strip_prefix(event), Some("" | "date" | "at" | "on"))
+            || name.strip_suffix(event) == Some("dateof")
+    })
+}
+
+/// A run of digits. Digits of other scripts than Latin have no known value.
+struct Number<'a> {
+    digit_count: usize,
+    value: Option<u64>,
+    /// The text since the previous number.
+    prefix: &'a str,
+}
+
+impl Number<'_> {
+    fn is_in_range(&self, digit_count_max: usize, minimum: u64, maximum: u64) -> bool {
+        self.digit_count <= digit_count_max
+            && self
+                .value
+                .is_none_or(|value| (minimum..=maximum).contains(&value))
+    }
+
+    /// The Persian, Hijri and Buddhist calendars are in the range too.
+    fn is_full_year(&self) -> bool {
+        self.digit_count == 4 && (self.is_in_range(4, 1400, 2699) || self.value == Some(9999))
+    }
+
+    fn is_year(&self) -> bool {
+        self.digit_count == 2 || self.is_full_year()
+    }
+
+    fn is_month(&self) -> bool {
+        self.is_in_range(2, 1, 12)
+    }
+
+    fn is_day(&self) -> bool {
+        self.is_in_range(2, 1, 31)
+    }
+
+    /// Returns whether a word that can be the name of a month precedes the number.
+    fn follows_word(&self) -> bool {
+        self.prefix
+            .chars()
+            .filter(|character| character.is_alphabetic())
+            .count()
+            >= 3
+    }
+}
+
+fn classify_cell(cell: &str) -> CellKind {
+    let text = remove_invisible_characters(cell);
+    let numbers = split_numbers(&text);
+    // A time of day starts at the number before a colon.
+    let time_index = (1..numbers.len()).find(|&index| numbers[index].prefix == ":");
+    let date_numbers = match time_index {
+        Some(index) if index > 1 => &numbers[..index - 1],
+        _ => &numbers,
+    };
+    // Four numbers with one separator are an address or a version.
+    let is_address = date_numbers.len() > 3
+        && date_numbers[2..]
+            .iter()
+            .all(|number| number.prefix == date_numbers[1].prefix);
+    if !is_address && (0..date_numbers.len()).any(|index| starts_with_date(&date_numbers[index..]))
+    {
+        return CellKind::Date;
+    }
+    let is_possible_date = match date_numbers {
+        [] => return CellKind::Text,
+        [first, second]
+            if first.is_month() && second.is_full_year()
+                || first.is_full_year() && second.is_month() =>
+        {
+            true
+        }
+        [year] if year.follows_word() && year.is_in_range(4, 2000, 2099) => year.is_full_year(),
+        // Spreadsheets count days, and other programs seconds or milliseconds. The ranges are 2020 to 2100.
+        _ => (text.trim().replace(',', ".").parse::<f64>()).is_ok_and(|value| {
+            [43_831.0..73_051.0, 1.577e9..4.103e9, 1.577e12..4.103e12]
+                .iter()
+                .any(|range| range.contains(&value))
+        }),
+    };
+    match is_possible_date {
+        true => CellKind::PossibleDate,
+        false => CellKind::OtherNumber,
+    }
+}
+
+fn starts_with_date(numbers: &[Number]) -> bool {
+    let has_three_numbers = matches!(numbers, [first, second, third, ..]
+        if second.prefix.chars().count() <= 3 && third.prefix.chars().count() <= 3 && second.prefix != ":"
+            && (first.is_day() && second.is_month() && third.is_year()
+                || first.is_month() && second.is_day() && third.is_year()
+                || first.is_year() && second.is_month() && third.is_day()));
+    let has_month_name = matches!(numbers, [first, second, ..]
+        if second.follows_word() && second.prefix.chars().count() <= 18 && (first.is_day() && second.is_year() || first.is_full_year() && second.is_day())
+            || first.follows_word() && first.is_day() && second.is_full_year() && second.prefix.contains(' '));
+    let is_compact = matches!(numbers, [Number { digit_count: 8, value: Some(value), prefix: "" }, ..]
+        if (2000..2100).contains(&(value / 10_000)) && (1..=12).contains(&(value / 100 % 100)) && (1..=31).contains(&(value % 100)));
+    has_three_numbers || has_month_name || is_compact
+}
+
+fn split_numbers(mut text: &str) -> Vec<Number<'_>> {
+    let mut numbers = Vec::new();
+    while let Some(start) = text.find(char::is_numeric) {
+        let (prefix, rest) = text.split_at(start);
+        let digits;
+        (digits, text) = rest.split_at(
+            rest.find(|character: char| !character.is_numeric())
+                .unwrap_or(rest.len()),
+        );
+        numbers.push(Number {
+            digit_count: digits.chars().count(),
+            value: digits.parse().ok(),
+            prefix,
+        });
+    }
+    numbers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn has_possible_end(name: &str, cells: &[&str]) -> bool {
+        let rows = cells
+            .iter()
+            .map(|cell| (1, StringRecord::from(vec![*cell])));
+        find_possible_ends(&[(0, name)], rows).is_some()
+    }
+
+    #[test]
+    fn date_in_any_language_is_found_among_other_numbers() {
+        for cell in [
+            "2027-03-04",
+            "04.03.27",
+            "3/31/2027 5:00 PM",
+            "2027-03-04T17:00:00+02:00",
+            "20270304",
+            "4. März 2027",
+            "4-mär-27",
+            "4 de septiembre de 2027",
+            "2027. március 4.",
+            "March 4th, 2027",
+            "4 марта 2027 г.",
+            "2027년 3월 4일",
+            "令和9年3月14日",
+            "٢٠٢٧/٠٣/٠٤",
+            "4/3/2570",
+            "31.12.9999",
+            "Vertrag 17, bis 4.3.2027",
+        ] {
+            assert!(
+                has_possible_end("Gültig bis", &["", "7", cell, "8"]),
+                "{cell}"
+            );
+        }
+    }
+
+    #[test]
+    fn number_or_month_is_found_only_in_a_column_of_its_kind() {
+        for cell in [
+            "46450",
+            "46450,5",
+            "1804118400",
+            "03/2027",
+            "2027-03",
+            "März 2027",
+        ] {
+            assert!(has_possible_end("Fin", &["", cell, "aucune"]), "{cell}");
+            assert!(
+                !has_possible_end("Fin", &[cell, "12"]) && !has_possible_end("Fin", &["12", cell]),
+                "{cell}"
+            );
+        }
+    }
+
+    #[test]
+    fn other_values_and_known_events_are_no_ends() {
+        for cell in [
+            "MiR250",
+            "SN-2024-17",
+            "3.2.1",
+            "10.1.12.15",
+            "00:11:12:13:14:15",
+            "12:10:20",
+            "1500",
+            "Anna Lee",
+            "120x80x30",
+        ] {
+            assert!(!has_possible_end("Notiz", &[cell]), "{cell}");
+        }
+        for name in [
+            "Purchase date",
+            "Date of purchase",
+            "created_at",
+            "Last seen",
+        ] {
+            assert!(!has_possible_end(name, &["2024-03-04"]), "{name}");
+        }
+        assert!(has_possible_end("Purchase agreement end", &["2024-03-04"]));
+    }
+}
