@@ -31,4 +31,8 @@ replicas answer a limited key with the readable parts, and the client needs equa
 Filtering a search's result afterwards was wrong: with a limit of one match, the position at which it stopped showed whether a hidden reason had a text. The
 replica now matches the readable part. A match still counts towards the 8 MiB that one query examines, so that many hidden matches can be noticed.
 
-Reporting other sites' robots as unknown would have made a revocation say "mistyped", and hidden duplicates between cells. A look-up by ID keeps status, version and site ID.
+Reporting other sites' robots as unknown would have made a revocation say "mistyped", and hidden duplicates between cells. A look-up by ID first kept status, version and site ID, so a
+contractor could watch another site's revocations. Now every robot of another site has one constant record, and every change of it one outcome, which precedes all other checks.
+
+Two things stay visible because commands need them. An ID without a robot keeps its record: an enrolment needs its version, and a revocation follows its departure.
+A site's list of former robots keeps their status, version and labels, by which a proxy ends the pause of a vehicle that has left.

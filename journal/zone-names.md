@@ -33,6 +33,19 @@ Zones are only appended, so the table needs neither an expiry nor a quorum of fi
 - A timeout for each chunk was not enough: a Byzantine gateway could answer 42 chunks just in time, for about 50 s. A
   whole attempt now has 2 s, which doubles each time it expires.
 
+## Renames, and names in place of hashes
+
+| Option for a rename | Result |
+|---|---|
+| Replace the entry | A signed table has no expiry, so a gateway could serve the old one after the name had gone to another zone. |
+| A display name for operators only | Planners would keep the misspelling for ever. |
+| A new zone, and a move of every grant | One decision for each thousand robots, a removal for each, and every planner must change at the same instant. |
+| **The former name stays in the table** | Chosen. No grant or header changes. Each rename takes one of the site's 1,024 names. |
+
+An agent that has only hashes cannot show a name. Showing those that its planner has passed would leave numbers on a new robot, and with a map for ever.
+So the table now has the names, and the threat model says so. The hashes had no salt, so they hid only names that nobody could guess. A name of 8 bytes takes 12 in place
+of 32. The agent still gives its clients hashes. It learns of a rename when a planner passes the new name, and shows the former one until then.
+
 ## Upgrade check
 
 A cluster, a zone and two robots were created with commit 4a2836b. A new agent on that cluster gave 0.3 m/s with

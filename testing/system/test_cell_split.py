@@ -155,3 +155,19 @@ def test_site_keeps_its_retired_zones_in_each_cell(cluster: Cluster) -> None:
     operator.submit_change("zone retire dock --site north")
     assert move_site("default") == {"aisle": 1, "lift": 3}
     assert describe_robots(operator)["amr-1"]["zones"] == {"aisle", "lift"}
+
+
+def test_site_keeps_its_former_zone_names_in_each_cell(cluster: Cluster) -> None:
+    cluster.import_robots(["amr-1"], zones="dock")
+    cluster.submit_change("zone rename dock quay --site north")
+    _, operator = create_cell(cluster)
+    for cell_name, name, new_name in ("north", "quay", "pier"), ("default", "pier", "wharf"):
+        operator.submit_change("site move north --skip-check --to-cell", cell_name)
+        assert [zone["name"] for zone in operator.read_json("zone list --site north")] == [
+            name,
+            "aisle",
+        ]
+        assert describe_robots(operator)["amr-1"]["zones"] == {name}
+        result = operator.submit_change("zone create dock --site north", check=False)
+        assert "is or was used by the zone with ID 0" in result.stdout + result.stderr
+        operator.submit_change(f"zone rename {name} {new_name} --site north")

@@ -80,3 +80,27 @@ def test_zone_is_retired_only_while_nothing_uses_it(cluster: Cluster) -> None:
     assert list_zones()[first_id:] == list(enumerate(["lfit", "lift", "yard"], first_id))
     cluster.run_qlease("audit export --out archive")
     cluster.run_qlease("audit verify archive --trust-bundle", cluster.trust_bundle_file)
+
+
+def test_renamed_zone_keeps_its_robots_and_its_former_name(site: Cluster) -> None:
+    def read_lease_line() -> str:
+        output = site.run_qlease("agent status --config", agent.directory / "agent.toml").stdout
+        return next(line for line in output.splitlines() if "valid for" in line)
+
+    agent, peer = site.start_agents("amr-1", "amr-2")
+    wait_until(lambda: peer.has_full_speed() and agent.has_full_speed(["amr-2"]), "full speed")
+    assert read_lease_line().endswith("valid for dock")
+    site.submit_change("zone rename dock quay --site north")
+    assert [robot["zones"] for robot in site.read_json("robot list")] == [["quay"]] * 2
+    assert "dock to quay" in str(site.read_json("audit list"))
+    for command in "zone create dock --site north", "zone rename aisle dock --site north":
+        result = site.submit_change(command, check=False)
+        assert result.returncode == 3 and "is or was used" in result.stdout + result.stderr
+
+    def check_zone(zone: str) -> bool:
+        response = agent.send_request("check_surroundings", zone=zone, neighbours=["amr-2"])
+        return response.get("speed_limit_m_s", 0) is None
+
+    wait_until(lambda: check_zone("quay"), "the agent knows the new name")
+    assert check_zone("dock") and not check_zone("aisle")
+    assert read_lease_line().endswith("valid for quay")

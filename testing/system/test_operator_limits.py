@@ -132,6 +132,46 @@ def test_site_operator_reads_only_its_site_on_every_path(two_sites: Cluster) -> 
     wait_until(lambda: has_reports(isolated, south_port), "the other gateway gives reports")
 
 
+def test_robots_of_another_site_look_alike_to_a_limited_key(cluster: Cluster) -> None:
+    cluster.create_site("south")
+    cluster.import_robots(["own-1", "own-2"])
+    other_ids = ["amr-1", "amr-2", "amr-3"]
+    cluster.import_robots(other_ids, site="south")
+    cluster.submit_change("robot revoke amr-2")
+    cluster.submit_change("robot retire amr-3")
+    contractor = cluster.add_operator("contractor", "--site=north", role="site-operator")
+
+    robots = contractor.read_json("robot list", *other_ids)
+    assert [(robot["status"], robot["version"], robot["site"]) for robot in robots] == [
+        ("unreadable", 0, None)
+    ] * 3
+    key_hash = os.urandom(32).hex()
+    for robot_id in other_ids:
+        Path("row.csv").write_text(f"id,site,zones,key_hash\n{robot_id},north,dock,{key_hash}\n")
+        result = contractor.submit_change("robot import row.csv", check=False)
+        assert result.returncode and "site that this key cannot read" in result.stderr
+        for command in [
+            "robot revoke",
+            "robot revoke --block-unknown",
+            "robot reinstate",
+            f"robot enrol --site north --zone dock --key-hash {key_hash}",
+        ]:
+            result = contractor.submit_change(command, robot_id, check=False)
+            assert result.returncode == 3, command
+            assert "does not include the site of this ID" in result.stdout + result.stderr, command
+    result = contractor.submit_change("robot revoke own-1 amr-1 amr-9", check=False)
+    assert result.returncode == 3 and "not enrolled" in result.stdout + result.stderr
+    assert cluster.get_robot_statuses() == {
+        "amr-1": "active",
+        "amr-2": "revoked",
+        "amr-3": "retired",
+        "own-1": "revoked",
+        "own-2": "active",
+    }
+    cluster.submit_change("robot release amr-3")
+    contractor.submit_change(f"robot enrol amr-3 --site north --zone dock --key-hash {key_hash}")
+
+
 def test_moved_robot_brings_only_its_current_revocations_from_an_unreadable_site(
     cluster: Cluster,
 ) -> None:

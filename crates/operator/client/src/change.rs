@@ -149,6 +149,7 @@ impl Client {
         // A robot that has left since the preview may be a duplicate of the one that was revoked.
         let is_relevant = |record: &RobotRecord| {
             record.enrolment.is_some()
+                || record.status == RobotStatus::Unreadable
                 || record.status == RobotStatus::Departed
                     && record.last_sequence > change.plan.baseline.known_sequence
         };

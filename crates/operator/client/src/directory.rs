@@ -100,6 +100,15 @@ impl Client {
         read_result!(self, Query::RetiredZones, QueryResult::RetiredZones(zones) => RetiredZones(zones.into_iter().collect()))
     }
 
+    /// Reads the current and former zone names of a site. It needs the latest rules.
+    pub async fn get_zone_names(
+        &self,
+        site_id: SiteId,
+    ) -> Result<qlease_core::zone_names::ZoneNameList, ClientError> {
+        self.require_latest_rules().await?;
+        read_result!(self, Query::ZoneNames(site_id), QueryResult::ZoneNames(names) => names)
+    }
+
     /// Reads the names of all sites and zones.
     pub async fn get_site_directory(&self) -> Result<SiteDirectory, ClientError> {
         Ok(self.create_site_directory(self.list_sites().await?))
@@ -154,10 +163,6 @@ impl SiteDirectory {
             site_id: existing.id,
             zone_names,
         })
-    }
-
-    pub(crate) fn has_site(&self, site_id: SiteId) -> bool {
-        self.sites.contains_key(&site_id)
     }
 
     /// Finds the zone called `name` in a site.

@@ -89,10 +89,7 @@ impl Client {
         let sites = sites?;
         let record = record?;
         let robot = sites.describe_robot(robot_id, &record);
-        if record
-            .get_site_id()
-            .is_some_and(|site_id| !sites.has_site(site_id))
-        {
+        if record.status == RobotStatus::Unreadable {
             return Ok(explain_unreadable_robot(robot));
         }
         let revocation = self.explain_revocations(robot_id, record).await;
@@ -165,13 +162,13 @@ impl Finding {
     }
 }
 
-/// Replicas omit the zones, terms and history of such a robot, so their absence is no finding.
+/// Replicas omit everything about such a robot, so that absence is no finding.
 fn explain_unreadable_robot(robot: RobotView) -> Explanation {
     Explanation {
         robot,
         findings: vec![Finding::new(
             "unreadable_site",
-            "The robot is in a site that this key cannot read, so its zones, end time and history are not shown.",
+            "The ID belongs to a site that this key cannot read, so nothing else is shown.",
             "Ask an operator of that site, or an administrator.",
         )],
         report: None,
@@ -235,7 +232,7 @@ fn explain_registry_state(robot: &RobotView, history: &[HistoryEvent]) -> Option
             "The robot is admitted to no zone, so no peer trusts it.",
             format!("Run `qlease robot admit {robot_id} --to-zone ZONE`."),
         ),
-        RobotStatus::Active | RobotStatus::Revoked => return None,
+        RobotStatus::Active | RobotStatus::Revoked | RobotStatus::Unreadable => return None,
     })
 }
 

@@ -82,7 +82,11 @@ impl Client {
                 continue;
             }
             let verb = match entry.change.action {
-                _ if details.record.status.is_of_transfer() => "moved",
+                _ if details.record.status.is_of_transfer()
+                    || details.record.status == RobotStatus::Unreadable =>
+                {
+                    "moved"
+                }
                 RobotAction::Revoke | RobotAction::Block => "lifted",
                 _ => "undone",
             };

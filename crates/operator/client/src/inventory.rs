@@ -180,7 +180,10 @@ fn get_removal_action(status: RobotStatus) -> Option<RobotAction> {
             Some(RobotAction::Revoke)
         }
         RobotStatus::Retired => Some(RobotAction::Retire),
-        RobotStatus::Active | RobotStatus::Expired | RobotStatus::Unenrolled => None,
+        RobotStatus::Active
+        | RobotStatus::Expired
+        | RobotStatus::Unenrolled
+        | RobotStatus::Unreadable => None,
     }
 }
 

@@ -218,7 +218,9 @@ impl FleetReader {
         };
         let parts = BTreeSet::from_iter(robots.iter().flat_map(list_parts));
         let mut records = self.read_robots(Vec::from_iter(parts)).await;
-        records.retain(|(_, record)| record.status == RobotStatus::Active);
+        records.retain(|(_, record)| {
+            matches!(record.status, RobotStatus::Active | RobotStatus::Unreadable)
+        });
         let active_ids = BTreeSet::from_iter(records.into_iter().map(|(id, _)| id));
         robots.retain(|robot| {
             let part = list_parts(robot)
@@ -426,6 +428,11 @@ impl ChangePlan {
         role: &Role,
     ) {
         for (robot_id, record) in robots {
+            if record.status == RobotStatus::Unreadable {
+                let message = qlease_registry::EntryError::UnreadableRobot.to_string();
+                self.add_unapplied_id(robot_id, UnappliedCause::Ineligible, message);
+                continue;
+            }
             let action = (operation.plan_action(sites, robot_id, record))
                 .map_err(|error| error.to_string())
                 .and_then(|action| {

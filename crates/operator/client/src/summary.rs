@@ -169,6 +169,15 @@ impl SiteDirectory {
                 self.get_site_name(*site_id),
                 format_zones(zone_names),
             ),
+            Command::RenameZone {
+                site_id,
+                name,
+                new_name,
+            } => (
+                "rename_zone",
+                self.get_site_name(*site_id),
+                format!("{name} to {new_name}"),
+            ),
             Command::RetireZones { site_id, zones } => (
                 "retire_zones",
                 self.get_site_name(*site_id),
@@ -198,19 +207,18 @@ impl SiteDirectory {
                 addresses.join(", "),
             ),
             Command::ChangeGatewayKeys(change) => self.describe_gateway_key_change(change),
-            Command::ResetLimit(LimitScope::Site(site_id)) => (
-                "reset_limit",
-                self.get_site_name(*site_id),
-                "retired keys".into(),
-            ),
-            Command::ResetLimit(LimitScope::Operator(fingerprint)) => (
-                "reset_limit",
-                format!("key {fingerprint}"),
-                "blocked IDs".into(),
-            ),
+            Command::ResetLimit(scope) => self.describe_limit_reset(*scope),
             Command::Configure { change, .. } => self.describe_configuration_change(change),
         };
         vec![create_entry(entry)]
+    }
+
+    fn describe_limit_reset(&self, scope: LimitScope) -> (&'static str, String, String) {
+        let (target, details) = match scope {
+            LimitScope::Site(site_id) => (self.get_site_name(site_id), "retired keys"),
+            LimitScope::Operator(fingerprint) => (format!("key {fingerprint}"), "blocked IDs"),
+        };
+        ("reset_limit", target, details.into())
     }
 
     fn describe_join_token(&self, token: &qlease_registry::JoinToken) -> String {

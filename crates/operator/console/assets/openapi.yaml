@@ -526,7 +526,7 @@ components:
             type: object
             required: [reason, zone, limited_s, percent]
             properties: { reason: { type: string }, zone: { type: [string, "null"] }, limited_s: { type: number }, percent: { type: number } }
-    RobotStatus: { enum: [unenrolled, active, expired, revoked, retired, incoming, departed] }
+    RobotStatus: { enum: [unenrolled, active, expired, revoked, retired, incoming, departed, unreadable] }
     Mode:
       enum: [normal, conservative, not_enforcing, silent, unknown]
       description: Without a recent report, a robot is silent if it is active and all gateways of its site answer, and otherwise unknown.

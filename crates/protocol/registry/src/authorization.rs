@@ -159,6 +159,7 @@ impl Registry {
             Command::GuardRemoval(_) => author.role.permits_action(&RobotAction::Revoke),
             Command::AddZones { site_id, .. }
             | Command::RetireZones { site_id, .. }
+            | Command::RenameZone { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::ReplaceGateways { site_id, .. }
             | Command::CreateJoinToken(JoinToken { site_id, .. })

@@ -100,6 +100,16 @@ pub enum Command {
     /// Records that a restored cell has repeated the moves that its backup lacks (R14). Needs an
     /// administrator.
     CompleteReconciliation,
+    /// Gives a zone another name. Its former name keeps denoting it for robots, because signed zone tables
+    /// never expire.
+    RenameZone {
+        /// The site.
+        site_id: SiteId,
+        /// The zone's current name.
+        name: String,
+        /// A name that no other zone of the site has or had.
+        new_name: String,
+    },
 }
 
 impl Command {

@@ -29,6 +29,7 @@ pub struct RegistryLoader {
     site_statuses: Vec<(SiteId, SiteStatus)>,
     site_maps: BTreeMap<SiteId, SiteMap>,
     retired_zones: BTreeMap<SiteId, qlease_core::ZoneSet>,
+    former_zone_names: BTreeMap<SiteId, Vec<(String, qlease_core::ZoneId)>>,
     robots: Vec<(RobotId, RobotRecord)>,
     used_robot_keys: HashSet<Digest>,
     rules_version: Option<RulesVersion>,
@@ -99,6 +100,9 @@ impl RegistryLoader {
             }
             StateRecord::RetiredZones(site_id, zones) => {
                 self.retired_zones.insert(site_id, zones);
+            }
+            StateRecord::FormerZoneNames(site_id, names) => {
+                self.former_zone_names.insert(site_id, names);
             }
             StateRecord::SiteStatus(site_id, status) => self.site_statuses.push((site_id, status)),
             StateRecord::Robot(robot_id, record) => self.robots.push((robot_id, record)),
@@ -171,6 +175,7 @@ impl RegistryLoader {
         }
         for (site_id, site) in &mut sites {
             site.retired_zones = self.retired_zones.remove(site_id).unwrap_or_default();
+            site.former_zone_names = self.former_zone_names.remove(site_id).unwrap_or_default();
             site.settings.map = self.site_maps.remove(site_id).unwrap_or_default();
             if site.settings.compute_map_hash() != site.settings.policy.map_hash {
                 return Err(create_missing_error("current site map"));

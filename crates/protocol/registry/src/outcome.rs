@@ -144,9 +144,9 @@ pub enum EntryError {
     SiteIdCollision { site_id: SiteId },
     #[error("cluster already has {SITE_COUNT_MAX} sites")]
     TooManySites,
-    #[error("a zone name is already used by the zone with ID {zone_id}")]
+    #[error("a zone name is or was used by the zone with ID {zone_id}")]
     ZoneExists { zone_id: ZoneId },
-    #[error("site would have more than {ZONE_COUNT_MAX} zones")]
+    #[error("site would have more than {ZONE_COUNT_MAX} zones and former zone names")]
     TooManyZones,
     #[error("an operator with this name or key already exists")]
     OperatorExists,
@@ -293,4 +293,8 @@ pub enum EntryError {
          administrator of all cells must first run `qlease cell reconcile --cell NAME`"
     )]
     UnreconciledCell,
+    #[error("the author's role does not include the site of this ID")]
+    UnreadableRobot,
+    #[error("no zone of the site has this name now")]
+    UnknownZoneName,
 }

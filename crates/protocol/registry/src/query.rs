@@ -106,6 +106,8 @@ pub enum Query {
     Alerts(WallTime),
     /// The retired zones of each site that has any. Needs rules version 5.
     RetiredZones,
+    /// The current and former zone names of a site, which are empty for an unknown site. Needs rules version 5.
+    ZoneNames(SiteId),
 }
 
 /// A result with the state at which a replica computed it.
@@ -183,6 +185,7 @@ pub enum QueryResult {
         next_sequence: u64,
     },
     RetiredZones(Vec<(SiteId, ZoneSet)>),
+    ZoneNames(qlease_core::zone_names::ZoneNameList),
 }
 
 /// The end of the audit log.

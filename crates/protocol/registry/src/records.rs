@@ -216,6 +216,8 @@ pub(crate) enum StateRecord {
     RetiredZones(SiteId, qlease_core::ZoneSet),
     /// Absent before the first reconciliation. Needs rules version 5.
     ReconciledRestoreCount(u64),
+    /// Needs rules version 5.
+    FormerZoneNames(SiteId, Vec<(String, qlease_core::ZoneId)>),
 }
 
 /// Starts the keys of the records that hold or name a base state.
@@ -237,6 +239,7 @@ impl StateRecord {
             Self::SiteHeader(header) => join(b"h/", &header.site.0.to_be_bytes()),
             Self::SiteMap(site_id, _) => join(b"m/", &site_id.0.to_be_bytes()),
             Self::RetiredZones(site_id, _) => join(b"z/", &site_id.0.to_be_bytes()),
+            Self::FormerZoneNames(site_id, _) => join(b"zn/", &site_id.0.to_be_bytes()),
             Self::SiteStatus(site_id, _) => join(b"t/", &site_id.0.to_be_bytes()),
             Self::Robot(robot_id, _) => join(b"r/", robot_id.as_str().as_bytes()),
             Self::RetiredRobotKey(key_hash) => join(b"k/", &key_hash.0),

@@ -54,6 +54,8 @@ pub enum RobotStatus {
     Departed,
     /// The robot's grant has ended (R15). A record never has it: see [`RobotRecord::get_status_at`].
     Expired,
+    /// The ID belongs to a site that the reader's key cannot read (R16). Only answers have it.
+    Unreadable,
 }
 
 /// The key and placement of an enrolled robot. A revoked robot keeps them.
@@ -281,6 +283,7 @@ impl RobotStatus {
             Self::Incoming => "incoming",
             Self::Departed => "departed",
             Self::Expired => "expired",
+            Self::Unreadable => "unreadable",
         }
     }
 }

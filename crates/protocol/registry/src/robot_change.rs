@@ -49,6 +49,12 @@ impl Registry {
             .get_robot(&change.robot_id)
             .cloned()
             .unwrap_or_default();
+        // Any other outcome would describe the robot.
+        if (self.find_operator(&context.author))
+            .is_some_and(|author| self.is_hidden_robot(&author.limits, &change.robot_id, &record))
+        {
+            return Err(EntryError::UnreadableRobot);
+        }
         change.action.check_entry(context.role, &record)?;
         if self.rules_version >= RulesVersion::V2 {
             check_removal(context, &record, &change.action)?;
@@ -290,6 +296,9 @@ impl Registry {
 impl RobotAction {
     /// Checks that `role` may apply the action to `record`, and that its precondition holds.
     pub fn check_entry(&self, role: &Role, record: &RobotRecord) -> Result<(), EntryError> {
+        if record.status == RobotStatus::Unreadable {
+            return Err(EntryError::UnreadableRobot);
+        }
         // The cause tells even a responder to look in another cell.
         check_transfer_status(record, self)?;
         check_permission(role, record, self)?;

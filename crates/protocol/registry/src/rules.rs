@@ -112,7 +112,9 @@ impl Command {
             }
             Self::RetireReplicaKeys(_) => RulesVersion::V4,
             Self::GuardRemoval(_) => RulesVersion::V5,
-            Self::StoreItinerary(_) | Self::RetireZones { .. } => RulesVersion::V5,
+            Self::StoreItinerary(_) | Self::RetireZones { .. } | Self::RenameZone { .. } => {
+                RulesVersion::V5
+            }
             Self::Restore(_) | Self::CompleteReconciliation => RulesVersion::V5,
         }
     }

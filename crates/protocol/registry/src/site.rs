@@ -7,8 +7,10 @@ use qlease_core::feed::SiteUpdate;
 use qlease_core::grant::ZONE_COUNT_MAX;
 use qlease_core::grant_table::TABLE_INDEX_LIMIT;
 use qlease_core::merkle::LEAF_COUNT_MAX;
+use qlease_core::zone_names::ZoneNameList;
 use qlease_core::{Grant, GrantIndex, GrantTree, SiteHeader, SiteId, ZoneId, ZoneSet};
 
+use crate::records::StateRecord;
 use crate::{EntryError, RulesVersion, SiteDefinition, SiteSettings, SiteSummary, StorageError};
 
 /// A block that has changed this many grants of a site appends further ones, while robots' tables have room.
@@ -22,6 +24,8 @@ pub struct Site {
     header: SiteHeader,
     pub(crate) status: SiteStatus,
     pub(crate) retired_zones: ZoneSet,
+    /// For each rename, the name before it and the zone.
+    pub(crate) former_zone_names: Vec<(String, ZoneId)>,
     /// Its policy is ahead of the header's during a block that changes it.
     pub(crate) settings: SiteSettings,
     tree: GrantTree,
@@ -58,6 +62,14 @@ impl Site {
     /// Returns the names of the site and its zones.
     pub fn get_definition(&self) -> &SiteDefinition {
         &self.definition
+    }
+
+    /// Lists the current and former names of the zones.
+    pub fn list_zone_names(&self) -> ZoneNameList {
+        ZoneNameList {
+            current: self.definition.zone_names.clone(),
+            former: self.former_zone_names.clone(),
+        }
     }
 
     /// Returns the header of the latest version.
@@ -108,6 +120,7 @@ impl Site {
             header,
             status: SiteStatus::default(),
             retired_zones: ZoneSet::default(),
+            former_zone_names: Vec::new(),
             tree: GrantTree::default(),
             grants: Vec::new(),
             free_indexes: BTreeSet::new(),
@@ -150,16 +163,49 @@ impl Site {
     }
 
     pub(crate) fn add_zones(&mut self, new_names: &[String]) -> Result<(), EntryError> {
-        let zone_names = &mut self.definition.zone_names;
-        if let Some(index) = zone_names.iter().position(|name| new_names.contains(name)) {
-            return Err(EntryError::ZoneExists {
-                zone_id: ZoneId(index as u16),
-            });
+        self.check_new_names(new_names, None)?;
+        self.definition.zone_names.extend_from_slice(new_names);
+        Ok(())
+    }
+
+    /// Returns the record to persist besides the definition.
+    pub(crate) fn rename_zone(
+        &mut self,
+        name: &str,
+        new_name: &String,
+    ) -> Result<StateRecord, EntryError> {
+        let index = (self.definition.zone_names.iter())
+            .position(|other| other == name)
+            .ok_or(EntryError::UnknownZoneName)?;
+        let zone_id = ZoneId(index as u16);
+        self.check_new_names(
+            std::slice::from_ref(new_name),
+            (name != new_name).then_some(zone_id),
+        )?;
+        let former_name = mem::replace(&mut self.definition.zone_names[index], new_name.clone());
+        self.former_zone_names.push((former_name, zone_id));
+        Ok(StateRecord::FormerZoneNames(
+            self.get_id(),
+            self.former_zone_names.clone(),
+        ))
+    }
+
+    /// Checks that `new_names` fit, and that no zone other than `owner` has or had one of them.
+    fn check_new_names(
+        &self,
+        new_names: &[String],
+        owner: Option<ZoneId>,
+    ) -> Result<(), EntryError> {
+        let names = self.list_zone_names();
+        let mut entries = names.iter_names();
+        if let Some((_, zone_id)) =
+            entries.find(|(name, zone_id)| Some(*zone_id) != owner && new_names.contains(name))
+        {
+            return Err(EntryError::ZoneExists { zone_id });
         }
-        if zone_names.len() + new_names.len() > ZONE_COUNT_MAX {
+        if names.count_names() + new_names.len() > ZONE_COUNT_MAX {
             return Err(EntryError::TooManyZones);
         }
-        zone_names.extend_from_slice(new_names);
         Ok(())
     }
 

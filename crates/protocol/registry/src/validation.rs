@@ -98,6 +98,9 @@ impl SignedDecision {
             Command::StoreItinerary(upload) => upload.validate(),
             Command::CreateSite(definition) => definition.validate(),
             Command::AddZones { zone_names, .. } => validate_zone_names(zone_names),
+            Command::RenameZone { name, new_name, .. } => {
+                validate_name(name).and_then(|()| validate_name(new_name))
+            }
             Command::RetireZones { zones, .. } => {
                 check_range("zone count", zones.len(), 1, ZONE_COUNT_MAX)
             }

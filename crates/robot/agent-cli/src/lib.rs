@@ -246,13 +246,13 @@ fn print_enrolment(
 }
 
 fn format_status(status: &Status) -> String {
-    // Robots get only the hashes of the names.
+    let format_zone = |zone: &ZoneId| match status.zone_names.get(usize::from(zone.0)) {
+        Some(name) => name.clone(),
+        None => format!("#{zone}"),
+    };
     let format_zones = |zones: &[ZoneId]| match zones {
         [] => "no zone".to_owned(),
-        _ => format!(
-            "zone IDs {}",
-            Vec::from_iter(zones.iter().map(ZoneId::to_string)).join(", ")
-        ),
+        _ => Vec::from_iter(zones.iter().map(format_zone)).join(", "),
     };
     let mode = match status.motion.speed_limit_m_s {
         Some(limit) => format!("conservative, {limit} m/s"),
@@ -264,10 +264,7 @@ fn format_status(status: &Status) -> String {
     };
     let lease = match status.motion.reason {
         Some(MotionReason::Renewal(reason)) => format!("none: {reason}"),
-        _ => format!(
-            "valid for {} (`qlease zone list` has the names)",
-            format_zones(&status.zones)
-        ),
+        _ => format!("valid for {}", format_zones(&status.zones)),
     };
     let join_problem = status
         .setup

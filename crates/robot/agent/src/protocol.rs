@@ -355,6 +355,9 @@ pub struct Status {
     pub site_version: Option<SiteVersion>,
     /// The zones of the robot's newest grant.
     pub zones: Vec<ZoneId>,
+    /// The name of each zone of the site in ID order, once the agent has verified them.
+    #[serde(default)]
+    pub zone_names: Vec<String>,
     /// How often a lease expired.
     pub slowdown_count: u64,
     /// The time without a lease since the first one.

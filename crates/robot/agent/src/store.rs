@@ -27,7 +27,7 @@ const SITE_MAP_FILE_NAME: &str = "site-map.bin";
 const PILOT_END_FILE_NAME: &str = "pilot-ended";
 const POLICY_SPEED_FILE_NAME: &str = "policy-speed.bin";
 const GRANT_TABLE_FILE_NAME: &str = "grant-table.bin";
-const ZONE_TABLE_FILE_NAME: &str = "zone-table.bin";
+const ZONE_TABLE_FILE_NAME: &str = "zone-names.bin";
 const GATEWAY_PIN_FILE_NAME: &str = "gateway-pins.bin";
 const PAIR_KEY_FILE_NAME: &str = "pair-keys.bin";
 

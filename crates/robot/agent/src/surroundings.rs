@@ -98,6 +98,9 @@ pub struct ZoneState {
     pub ending: Vec<(ZoneId, MonotonicTime)>,
     /// The verified hash of each zone's name in ID order, once the agent has them.
     pub name_hashes: Option<Arc<[Digest]>>,
+    /// The hashes of names that zones had before a rename. They stay valid.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_name_hashes: Vec<(Digest, ZoneId)>,
     /// Whether the agent only reports what would have slowed the robot down.
     pub observe_only: bool,
 }
@@ -116,8 +119,13 @@ impl ZoneState {
         };
         let name_hash = compute_zone_name_hash(name);
         let is_unnamed = |zone: &ZoneId| usize::from(zone.0) >= name_hashes.len();
-        match name_hashes.iter().position(|hash| *hash == name_hash) {
-            Some(index) => Ok(Some(ZoneId(index as u16))),
+        let mut entries = (name_hashes.iter().zip((0..).map(ZoneId))).chain(
+            self.former_name_hashes
+                .iter()
+                .map(|(hash, zone)| (hash, *zone)),
+        );
+        match entries.find(|(hash, _)| **hash == name_hash) {
+            Some((_, zone)) => Ok(Some(zone)),
             None if self.admitted.last().is_some_and(is_unnamed) => Ok(None),
             None => Err(reject_request(format!(
                 "zone {name:?} is unknown, expected a name from `qlease zone list` for the robot's site"

@@ -213,7 +213,10 @@ impl Client {
             let status = record.unwrap_or_default().status;
             let (is_id_taken, is_key_used) = match claim.change.action {
                 RobotAction::RotateKey { .. } => (false, is_key_used),
-                RobotAction::Block => (status == RobotStatus::Active, false),
+                RobotAction::Block => (
+                    matches!(status, RobotStatus::Active | RobotStatus::Unreadable),
+                    false,
+                ),
                 _ => (
                     !matches!(status, RobotStatus::Unenrolled | RobotStatus::Departed),
                     is_key_used,

@@ -293,6 +293,8 @@ impl FleetReader {
                                 && scope == RecordScope::RobotsOrAllCells
                     }
                     _ if best.enrolment.is_none() || scope == RecordScope::All => own_rank > 0,
+                    // It may be a duplicate that stays trusted.
+                    _ if own_status == RobotStatus::Unreadable => true,
                     _ => (own.as_ref()).is_some_and(|record| record.enrolment.is_some()),
                 };
                 is_included.then(|| (id.clone(), own.unwrap_or_default()))
@@ -372,7 +374,8 @@ pub(super) fn rank_record(record: &RobotRecord) -> u8 {
         RobotStatus::Departed => 2,
         RobotStatus::Incoming => 3,
         RobotStatus::Retired => 4,
-        RobotStatus::Revoked => 5,
-        RobotStatus::Active | RobotStatus::Expired => 6,
+        RobotStatus::Unreadable => 5,
+        RobotStatus::Revoked => 6,
+        RobotStatus::Active | RobotStatus::Expired => 7,
     }
 }

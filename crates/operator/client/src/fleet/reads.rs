@@ -90,7 +90,7 @@ impl Fleet {
             mut failures,
         } = collect_results(&self.cells, |cell| cell.get_robot(robot_id), get_timeout).await;
         failures.extend(self.list_unusable_cells());
-        values.retain(|(_, record)| record.version > 0);
+        values.retain(|(_, record)| *record != RobotRecord::default());
         values.sort_by_key(|(_, record)| Reverse(rank_record(record)));
         let Some((cell, _)) = values.first() else {
             ClientError::check_failures(failures)?;
@@ -179,10 +179,12 @@ impl Fleet {
         }
         if !self.has_one_cell() {
             // Every cell lists an ID that none has.
-            for robot in robots.iter_mut().filter(|robot| robot.version == 0) {
+            let is_unknown =
+                |robot: &RobotView| robot.version == 0 && robot.status == RobotStatus::Unenrolled;
+            for robot in robots.iter_mut().filter(|robot| is_unknown(robot)) {
                 robot.cell = None;
             }
-            robots.retain(|robot| robot.version > 0 || failures.is_empty());
+            robots.retain(|robot| !is_unknown(robot) || failures.is_empty());
             merge_robots(&mut robots);
             robots.dedup();
         }

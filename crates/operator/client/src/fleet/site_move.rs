@@ -42,6 +42,17 @@ pub struct SitePreparation {
     pub configuration: Configuration,
 }
 
+/// Relates each of the site's zones, in the source's order, to the target's.
+#[derive(Default)]
+struct ZoneMapping {
+    /// The ID that it has in the target, or gets there from the preparation.
+    target_ids: Vec<ZoneId>,
+    /// Its name in the target before `renames`.
+    target_names: Vec<String>,
+    /// They give the target every name that planners may use, and end with the current one.
+    renames: Vec<Command>,
+}
+
 impl Fleet {
     /// Finds the cell other than `target` in which `site` is open. Returns `None` if only `target` has it.
     pub async fn find_site_move(
@@ -95,11 +106,11 @@ impl SiteMove {
                 cell.get_retired_zones()
             )
         };
-        let (source, target, sites, zone_ids) = tokio::try_join!(
+        let (source, target, sites, zones) = tokio::try_join!(
             read_cell(&self.source),
             read_cell(&self.target),
             self.target.get_site_directory(),
-            self.list_target_zone_ids()
+            self.map_zones()
         )?;
         let ((_, keys), directory, mut settings, source_configuration, retired_zones) = source;
         let ((_, target_keys), target_directory, target_settings, configuration, target_retired) =
@@ -108,14 +119,14 @@ impl SiteMove {
         // Retired zones are created too, so that the others keep their IDs.
         let mut commands = Vec::from_iter(sites.plan_site(&SiteDefinition {
             name: name.clone(),
-            zone_names: self.site.zone_names.clone(),
+            zone_names: zones.target_names.clone(),
         }));
         // Creating a retired site again opens all of the zones that it names.
         let target_retired =
             (sites.find_site(name)).map_or(RetiredZones::default(), |_| target_retired);
         let (reopening, zone_retirements) =
-            self.plan_zone_states(&zone_ids, &retired_zones, &target_retired);
-        commands.extend(reopening);
+            self.plan_zone_states(&zones, &retired_zones, &target_retired);
+        commands.extend(reopening.into_iter().chain(zones.renames));
         let mut keys = Vec::from_iter(keys.into_iter().map(|record| record.key));
         keys.retain(|key| {
             key.site_id == site_id
@@ -157,7 +168,7 @@ impl SiteMove {
             });
         }
         for polygon in (settings.map.floors.iter_mut()).flat_map(|floor| &mut floor.polygons) {
-            polygon.zone = *(zone_ids.get(usize::from(polygon.zone.0)))
+            polygon.zone = *(zones.target_ids.get(usize::from(polygon.zone.0)))
                 .ok_or(ClientError::UnexpectedResult)?;
         }
         if settings.map != target_settings.map {
@@ -206,8 +217,9 @@ impl SiteMove {
             .find_site(&self.site.name))?
         .clone();
         let sites = self.target.get_site_directory().await?;
-        sites.find_zones(self.site.id, &self.site.zone_names)?;
-        let zone_ids = self.list_target_zone_ids().await?;
+        let zones = self.map_zones().await?;
+        sites.find_zones(self.site.id, &zones.target_names)?;
+        let zone_ids = zones.target_ids;
         let convert_zones = |zones: &ZoneSet| {
             ZoneSet::from_iter(zones.iter().map(|zone| zone_ids[usize::from(zone.0)]))
         };
@@ -253,21 +265,23 @@ impl SiteMove {
     }
 
     /// Returns the command that opens the zones that only the target has retired, and the zones that only
-    /// the source has retired. `zone_ids` are those of [`Self::list_target_zone_ids`].
+    /// the source has retired.
     fn plan_zone_states(
         &self,
-        zone_ids: &[ZoneId],
+        zones: &ZoneMapping,
         source_retired: &RetiredZones,
         target_retired: &RetiredZones,
     ) -> (Option<Command>, Vec<(ZoneId, String)>) {
         let site_id = self.site.id;
         let (mut zone_names, mut retirements) = (Vec::new(), Vec::new());
-        for (index, (name, zone_id)) in (0..).zip(self.site.zone_names.iter().zip(zone_ids)) {
+        for (index, (name, zone_id)) in
+            (0..).zip(self.site.zone_names.iter().zip(&zones.target_ids))
+        {
             match (
                 source_retired.has_zone(site_id, ZoneId(index)),
                 target_retired.has_zone(site_id, *zone_id),
             ) {
-                (false, true) => zone_names.push(name.clone()),
+                (false, true) => zone_names.push(zones.target_names[usize::from(index)].clone()),
                 (true, false) => retirements.push((*zone_id, name.clone())),
                 _ => {}
             }
@@ -279,20 +293,41 @@ impl SiteMove {
         (reopening, retirements)
     }
 
-    /// Lists the ID that each of the site's zones has in the target, or gets there from the preparation.
-    async fn list_target_zone_ids(&self) -> Result<Vec<ZoneId>, ClientError> {
-        let sites = self.target.get_full_site_directory().await?;
-        let existing = sites.find_site(&self.site.name);
-        let mut names = existing.map_or_else(|_| Vec::new(), |site| site.zone_names.clone());
-        Ok(Vec::from_iter(self.site.zone_names.iter().map(|name| {
-            let index = names
-                .iter()
-                .position(|other| other == name)
-                .unwrap_or_else(|| {
-                    names.push(name.clone());
-                    names.len() - 1
-                });
-            ZoneId(index as u16)
-        })))
+    /// A zone of the target is the source's if they have or had a common name.
+    async fn map_zones(&self) -> Result<ZoneMapping, ClientError> {
+        let site_id = self.site.id;
+        let (source, target) = tokio::try_join!(
+            self.source.get_zone_names(site_id),
+            self.target.get_zone_names(site_id)
+        )?;
+        let (mut mapping, mut zone_count) = (ZoneMapping::default(), target.current.len());
+        for (source_id, current_name) in (0..).map(ZoneId).zip(&self.site.zone_names) {
+            let names = source
+                .iter_names()
+                .filter(|(_, zone_id)| *zone_id == source_id);
+            let mut names = Vec::from_iter(names.map(|(name, _)| name));
+            let existing_id = names.iter().find_map(|name| target.find_zone(name));
+            let mut name = existing_id
+                .and_then(|zone_id| target.current.get(usize::from(zone_id.0)))
+                .unwrap_or(current_name);
+            mapping.target_names.push(name.clone());
+            mapping
+                .target_ids
+                .push(existing_id.unwrap_or(ZoneId(zone_count as u16)));
+            zone_count += usize::from(existing_id.is_none());
+            names.retain(|name| *name != current_name && target.find_zone(name).is_none());
+            super::plan::remove_repeats(&mut names, |name| *name);
+            for new_name in names.into_iter().chain([current_name]) {
+                if new_name != name {
+                    mapping.renames.push(Command::RenameZone {
+                        site_id,
+                        name: name.clone(),
+                        new_name: new_name.clone(),
+                    });
+                    name = new_name;
+                }
+            }
+        }
+        Ok(mapping)
     }
 }

@@ -63,6 +63,8 @@ enum Conflict {
     RetiredRow,
     #[error("robot is {0} in the cell of this site; only `qlease robot move` crosses cells")]
     Transfer(RobotStatus),
+    #[error("ID belongs to a site that this key cannot read")]
+    Unreadable,
 }
 
 /// Plans the import of `inventory`. `records` holds the current record of each row's robot.
@@ -130,6 +132,9 @@ impl ImportPlan {
         sites: &SiteDirectory,
         existing_robots: ExistingRobots,
     ) -> Result<(), Conflict> {
+        if record.status == RobotStatus::Unreadable {
+            return Err(Conflict::Unreadable);
+        }
         if row.status.is_of_transfer() || record.status.is_of_transfer() {
             if !row.status.is_of_transfer() {
                 return Err(Conflict::Transfer(record.status));

@@ -243,9 +243,11 @@ fn set_problems(robots: &mut [WaitingRobot], id_counts: &HashMap<Digest, usize>)
                 "read the hash with `qlease-agent enrolment` on the robot, and approve ID=KEY_HASH";
             robot.problem = match (robot.record.status, id_counts[&robot.key_hash]) {
                 (RobotStatus::Active, _) => Some("ID is already enrolled with another key".into()),
-                (status @ (RobotStatus::Revoked | RobotStatus::Retired), _) => {
-                    Some(format!("ID is {status}"))
-                }
+                (
+                    status
+                    @ (RobotStatus::Revoked | RobotStatus::Retired | RobotStatus::Unreadable),
+                    _,
+                ) => Some(format!("ID is {status}")),
                 _ if robot.is_former_enrolment => Some(
                     "ID was enrolled with this key before its release; join with a new key".into(),
                 ),

@@ -51,6 +51,7 @@ impl Lookup {
             | RobotStatus::Expired
             | RobotStatus::Retired
             | RobotStatus::Incoming
+            | RobotStatus::Unreadable
             | RobotStatus::Departed => true,
             RobotStatus::Revoked => record.enrolment.is_some() || self.accepts_blocked_ids,
             RobotStatus::Unenrolled => false,

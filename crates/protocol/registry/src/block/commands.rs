@@ -118,6 +118,16 @@ impl BlockExecutor<'_> {
             Command::RetireZones { site_id, zones } => {
                 self.change_record(|registry| registry.retire_zones(*site_id, zones, context.time))
             }
+            Command::RenameZone {
+                site_id,
+                name,
+                new_name,
+            } => {
+                let result = self.change_record(|registry| {
+                    registry.get_site_mut(*site_id)?.rename_zone(name, new_name)
+                });
+                result.inspect(|_| _ = self.pending.definition_site_ids.insert(*site_id))
+            }
             Command::RetireSite(site_id) => {
                 self.change_records(|registry| registry.retire_site(*site_id))
             }

@@ -155,6 +155,7 @@ impl Registry {
                 self.list_base_robots(cursor.as_ref(), source)?,
             )),
             Query::RetiredZones => Some(QueryResult::RetiredZones(self.list_retired_zones())),
+            Query::ZoneNames(site_id) => Some(self.list_zone_names(*site_id)),
             Query::Lineage => Some(QueryResult::Lineage(self.lineage.clone())),
             Query::BasePage(index) => Some(QueryResult::BasePage(read_base_page(source, *index)?)),
             Query::LogHead => Some(QueryResult::LogHead(self.log_head)),
@@ -169,6 +170,12 @@ impl Registry {
     fn list_records(&self, robot_ids: &[RobotId]) -> QueryResult {
         let records = robot_ids.iter().map(|id| self.get_robot(id).cloned());
         QueryResult::Robots(records.collect())
+    }
+
+    /// A retired site keeps its zones.
+    fn list_zone_names(&self, site_id: SiteId) -> QueryResult {
+        let names = self.sites.get(&site_id).map(crate::Site::list_zone_names);
+        QueryResult::ZoneNames(names.unwrap_or_default())
     }
 
     fn list_join_tokens(&self, site_id: SiteId) -> QueryResult {

@@ -1,17 +1,18 @@
 //! What a key reads if it is limited to some sites (R16).
 //!
-//! Lists and the audit log have only the robots of those sites. A look-up of another robot by its ID gives
-//! the status, version and site ID, which the outcome of any decision about it would reveal too. So a
-//! revocation still tells a mistyped ID from a robot of another site, and follows a robot to another cell.
+//! Lists and the audit log have only the robots of those sites. A look-up or a change of another robot shows
+//! only that its ID is taken, which tells it from a mistyped ID and prevents a duplicate in another cell.
+//! The record of an ID without a robot stays readable: an enrolment needs its version, and a revocation
+//! follows its departure to another cell.
 
 use qlease_core::{Digest, RobotId, SiteId};
 
 use crate::limits::{HISTORY_READ_SIZE_MAX, PAGE_SIZE_BYTES};
 use crate::records::compute_encoded_size;
 use crate::{
-    Command, ConfigurationChange, Enrolment, GatewayKeyChange, LimitScope, LogEntry, Operator,
-    OperatorLimits, Query, QueryResult, RecordSource, Registry, Revocations, RobotAction,
-    RobotDetails, RobotRecord, Role, SearchRow, StorageError, find_log_entry,
+    Command, ConfigurationChange, GatewayKeyChange, LimitScope, LogEntry, Operator, OperatorLimits,
+    Query, QueryResult, RecordSource, Registry, Revocations, RobotAction, RobotDetails,
+    RobotRecord, RobotStatus, Role, SearchRow, StorageError, find_log_entry,
 };
 
 /// A reader with [`OperatorLimits::read_sites`].
@@ -34,11 +35,37 @@ impl OperatorLimits {
     }
 }
 
+impl Registry {
+    /// Returns whether the robot is in a site that `limits` can read, or has none and was last in one.
+    fn is_in_readable_site(
+        &self,
+        limits: &OperatorLimits,
+        robot_id: &RobotId,
+        record: &RobotRecord,
+    ) -> bool {
+        let find_last_site = || Some(self.robot_facts.get(robot_id)?.former_sites.last()?.site_id);
+        (record.get_site_id().or_else(find_last_site))
+            .is_some_and(|site_id| limits.can_read_site(site_id))
+    }
+
+    /// Returns whether a key with `limits` may learn only that `robot_id` is taken.
+    pub(crate) fn is_hidden_robot(
+        &self,
+        limits: &OperatorLimits,
+        robot_id: &RobotId,
+        record: &RobotRecord,
+    ) -> bool {
+        limits.read_sites.is_some()
+            && is_taken(record)
+            && !self.is_in_readable_site(limits, robot_id, record)
+    }
+}
+
 impl ReadScope<'_> {
     /// Returns whether `query` may be answered, with [`Self::restrict_result`].
     pub(super) fn permits_query(&self, query: &Query) -> bool {
         match query {
-            Query::JoinTokens(site_id) | Query::SiteSettings(site_id) => self.limits.can_read_site(*site_id),
+            Query::JoinTokens(site_id) | Query::SiteSettings(site_id) | Query::ZoneNames(site_id) => self.limits.can_read_site(*site_id),
             Query::SiteRobots(query) => self.limits.can_read_site(query.site_id),
             Query::BasePage(_) | Query::BaseRobots(_) => false,
             // These name no robot, or only confirm a hash that the caller has.
@@ -98,9 +125,15 @@ impl ReadScope<'_> {
                 self.restrict_robots(ids, details, redact_details);
             }
             (Query::Revocations(ids), QueryResult::Revocations(revocations)) => {
-                self.restrict_robots(ids, revocations, |(_, revocations)| {
-                    *revocations = Revocations::default()
-                });
+                for (id, entry) in ids
+                    .iter()
+                    .zip(revocations)
+                    .filter(|(id, _)| !self.can_read_id(id))
+                {
+                    let mut record = self.registry.get_robot(id).cloned().unwrap_or_default();
+                    redact_record(&mut record);
+                    *entry = (record.version, Revocations::default());
+                }
             }
             (Query::ItineraryHashes(ids), QueryResult::ItineraryHashes(hashes)) => {
                 self.restrict_robots(ids, hashes, |hash| *hash = None);
@@ -132,20 +165,9 @@ impl ReadScope<'_> {
         }
     }
 
-    /// Returns whether the robot is in a readable site, or has none and was last in one.
     pub(super) fn can_read_robot(&self, robot_id: &RobotId, record: &RobotRecord) -> bool {
-        let find_last_site = || {
-            Some(
-                self.registry
-                    .robot_facts
-                    .get(robot_id)?
-                    .former_sites
-                    .last()?
-                    .site_id,
-            )
-        };
-        (record.get_site_id().or_else(find_last_site))
-            .is_some_and(|site_id| self.limits.can_read_site(site_id))
+        self.registry
+            .is_in_readable_site(self.limits, robot_id, record)
     }
 
     /// Reads the readable parts of the entries from `first_sequence` on. Returns `None` if one is missing.
@@ -204,6 +226,7 @@ impl ReadScope<'_> {
             Command::RevokeJoinToken(key) => can_read(&key.site_id),
             Command::AddZones { site_id, .. }
             | Command::RetireZones { site_id, .. }
+            | Command::RenameZone { site_id, .. }
             | Command::SetGateways { site_id, .. }
             | Command::ReplaceGateways { site_id, .. }
             | Command::RetireSite(site_id)
@@ -256,23 +279,27 @@ impl ReadScope<'_> {
     }
 }
 
-fn redact_record(record: &mut RobotRecord) {
-    record.enrolment = record.get_site_id().map(|site_id| Enrolment {
-        key_hash: Digest::ZERO,
-        site_id,
-        grant_index: Default::default(),
-        grant_version: 0,
-        zones: Default::default(),
-        terms: Default::default(),
-        labels: Default::default(),
-    });
+fn is_taken(record: &RobotRecord) -> bool {
+    record.enrolment.is_some() || record.status == RobotStatus::Retired
 }
 
-/// Keeps the move, which a client follows to the robot's cell.
+fn redact_record(record: &mut RobotRecord) {
+    if is_taken(record) {
+        *record = RobotRecord {
+            status: RobotStatus::Unreadable,
+            ..RobotRecord::default()
+        };
+    }
+}
+
+/// Keeps a departure, which a client follows to the robot's cell.
 fn redact_details(details: &mut RobotDetails) {
     let RobotDetails {
         mut record, facts, ..
     } = std::mem::take(details);
     redact_record(&mut record);
-    (details.record, details.facts.transfer) = (record, facts.transfer);
+    details.facts.transfer = facts
+        .transfer
+        .filter(|_| record.status == RobotStatus::Departed);
+    details.record = record;
 }

@@ -153,3 +153,52 @@ fn r16_search_matches_only_the_readable_parts() {
         );
     }
 }
+
+#[test]
+fn r16_robots_of_another_site_give_equal_answers_and_outcomes() {
+    let mut fixture = create_fixture();
+    let limits = OperatorLimits {
+        read_sites: Some(vec![SiteId::from_name("north")]),
+        ..OperatorLimits::default()
+    };
+    fixture.set_limits(NORTH_OPERATOR, limits).unwrap();
+    fixture.enrol_robot("active", "south");
+    fixture.enrol_robot("retired", "south");
+    fixture.apply_changes(ADMINISTRATOR, &[("retired", RobotAction::Retire)]);
+    let record = RobotRecord {
+        status: RobotStatus::Unreadable,
+        ..RobotRecord::default()
+    };
+    for id in [SECRET, "active", "retired"] {
+        let ids = vec![parse_id(id)];
+        let details = RobotDetails {
+            record: record.clone(),
+            ..RobotDetails::default()
+        };
+        for (query, expected) in [
+            (
+                Query::Robots(ids.clone()),
+                QueryResult::Robots(vec![Some(record.clone())]),
+            ),
+            (
+                Query::RobotDetails(ids.clone()),
+                QueryResult::RobotDetails(vec![details]),
+            ),
+            (
+                Query::Revocations(ids),
+                QueryResult::Revocations(vec![Default::default()]),
+            ),
+        ] {
+            assert_eq!(fixture.run_query(&query), expected, "{id}");
+        }
+        for action in [
+            RobotAction::Revoke,
+            RobotAction::Reinstate {
+                expected_version: 0,
+            },
+        ] {
+            let results = fixture.apply_changes(NORTH_OPERATOR, &[(id, action)]);
+            assert_eq!(results, [Err(EntryError::UnreadableRobot)], "{id}");
+        }
+    }
+}

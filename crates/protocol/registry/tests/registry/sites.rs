@@ -81,6 +81,56 @@ fn site_and_zone_names_are_unique() {
 }
 
 #[test]
+fn a_zone_name_never_denotes_another_zone() {
+    let mut fixture = Fixture::new();
+    let site_id = SiteId::from_name("east");
+    let rename_zone = |name: &str, new_name: &str| Command::RenameZone {
+        site_id,
+        name: name.into(),
+        new_name: new_name.into(),
+    };
+    let add_zones = |zone_names| Command::AddZones {
+        site_id,
+        zone_names,
+    };
+    let name_in_use = Err(EntryError::ZoneExists { zone_id: ZoneId(0) });
+    let definition = SiteDefinition {
+        name: "east".into(),
+        zone_names: vec!["lfit".into(), "bay".into()],
+    };
+    for (command, expected) in [
+        (Command::CreateSite(definition), Ok(0)),
+        (rename_zone("lfit", "lift"), Ok(0)),
+        (
+            rename_zone("lfit", "hoist"),
+            Err(EntryError::UnknownZoneName),
+        ),
+        (rename_zone("lift", "lift"), name_in_use),
+        (rename_zone("bay", "lift"), name_in_use),
+        (rename_zone("bay", "lfit"), name_in_use),
+        (add_zones(vec!["lfit".into()]), name_in_use),
+        (rename_zone("lift", "lfit"), Ok(0)),
+        (
+            add_zones((0..1020).map(|index| format!("zone-{index}")).collect()),
+            Ok(0),
+        ),
+        (rename_zone("bay", "dock"), Err(EntryError::TooManyZones)),
+    ] {
+        let signed = fixture.sign_command(ADMINISTRATOR, command);
+        assert_eq!(fixture.apply_decision(&signed), [expected]);
+        fixture.registry = fixture.restore_registry();
+    }
+    let names = fixture
+        .registry
+        .get_site(site_id)
+        .unwrap()
+        .list_zone_names();
+    assert_eq!(names.current[..2], ["lfit", "bay"]);
+    assert_eq!(names.find_zone("lift"), Some(ZoneId(0)));
+    assert_eq!(names.count_names(), 1024);
+}
+
+#[test]
 fn a_site_id_collision_is_rejected() {
     let mut names_by_id = std::collections::HashMap::new();
     let mut names = (0..).map(|index| format!("site-{index}"));

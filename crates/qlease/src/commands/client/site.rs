@@ -89,6 +89,18 @@ pub enum ZoneCommand {
         #[command(flatten)]
         decision: DecisionArguments,
     },
+    /// Give a zone another name; robots' planners can keep using the former one
+    Rename {
+        /// The zone
+        name: String,
+        /// A name that no other zone of the site has or had
+        new_name: String,
+        /// The site
+        #[arg(long, value_name = "NAME")]
+        site: String,
+        #[command(flatten)]
+        decision: DecisionArguments,
+    },
     /// Remove zones that no robot, join token or map has; `zone create` opens them again
     #[command(visible_alias = "delete")]
     Retire {
@@ -247,6 +259,7 @@ async fn print_gateways(session: &FleetSession) -> anyhow::Result<()> {
 pub async fn run_zone_command(command: ZoneCommand, session: &FleetSession) -> anyhow::Result<()> {
     let (ZoneCommand::List { site }
     | ZoneCommand::Create { site, .. }
+    | ZoneCommand::Rename { site, .. }
     | ZoneCommand::Retire { site, .. }) = &command;
     let session = session.find_site_cell(site).await?;
     let sites = session.client.get_site_directory().await?;
@@ -262,6 +275,23 @@ pub async fn run_zone_command(command: ZoneCommand, session: &FleetSession) -> a
             session
                 .output
                 .print_result(&values, || format_table(["ID", "ZONE"], rows))
+        }
+        ZoneCommand::Rename {
+            name,
+            new_name,
+            site,
+            decision,
+        } => {
+            let site_id = sites.find_site(&site)?.id;
+            sites.find_zones(site_id, std::slice::from_ref(&name))?;
+            let command = Command::RenameZone {
+                site_id,
+                name,
+                new_name,
+            };
+            session
+                .submit_decision(&session.client.sign_decision(command, decision.get_reason()))
+                .await
         }
         ZoneCommand::Retire {
             zone_names,

@@ -176,6 +176,7 @@ mod tests {
                 ending: Vec::new(),
                 admitted: vec![ZoneId(0)],
                 name_hashes: Some([qlease_core::zone_names::compute_zone_name_hash("dock")].into()),
+                former_name_hashes: Vec::new(),
                 observe_only: false,
             }),
             detections: None,

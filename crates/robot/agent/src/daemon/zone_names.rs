@@ -10,8 +10,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use qlease_core::radio::{DocumentQuery, GatewayMessage};
-use qlease_core::zone_names::{ZONE_TABLE_SIZE_MAX, ZoneTable};
-use qlease_core::{ClusterId, Digest, Epoch, MonotonicTime, SiteId, TrustBundle, codec};
+use qlease_core::zone_names::{
+    ZONE_TABLE_SIZE_MAX, ZoneNameList, ZoneTable, compute_zone_name_hash,
+};
+use qlease_core::{ClusterId, Digest, Epoch, MonotonicTime, SiteId, TrustBundle, ZoneId, codec};
 use qlease_robot::{MotionMode, Robot};
 
 use super::download::{DocumentRequest, Downloader};
@@ -65,10 +67,14 @@ pub(super) struct ZoneNames {
     refresh_until: MonotonicTime,
 }
 
+type FormerNameHashes = Vec<(Digest, ZoneId)>;
+
 struct VerifiedTable {
     cluster: ClusterId,
     site: SiteId,
+    names: ZoneNameList,
     name_hashes: Arc<[Digest]>,
+    former_name_hashes: FormerNameHashes,
     /// The signed table and the epoch in which it verified. `None` once a later epoch has rejected it.
     signed: Option<(ZoneTable, Epoch)>,
     /// The deadline of the robot's last lease in an epoch in which the table verified. A rejected
@@ -90,14 +96,23 @@ impl ZoneNames {
         }
     }
 
-    /// Returns the verified entries, unless the robot has since changed its `cluster` or `site`.
+    /// Returns the verified names, unless the robot has since changed its `cluster` or `site`.
+    pub(super) fn get_names(&self, cluster: ClusterId, site: SiteId) -> Option<&ZoneNameList> {
+        self.find_table(cluster, site).map(|table| &table.names)
+    }
+
+    /// Returns the hashes of the current and the former names of [`Self::get_names`].
     pub(super) fn get_name_hashes(
         &self,
         cluster: ClusterId,
         site: SiteId,
-    ) -> Option<&Arc<[Digest]>> {
-        let table = self.table.as_ref()?;
-        ((table.cluster, table.site) == (cluster, site)).then_some(&table.name_hashes)
+    ) -> Option<(Arc<[Digest]>, FormerNameHashes)> {
+        let table = self.find_table(cluster, site)?;
+        Some((table.name_hashes.clone(), table.former_name_hashes.clone()))
+    }
+
+    fn find_table(&self, cluster: ClusterId, site: SiteId) -> Option<&VerifiedTable> {
+        (self.table.as_ref()).filter(|table| (table.cluster, table.site) == (cluster, site))
     }
 
     /// Returns the table to store.
@@ -130,7 +145,10 @@ impl ZoneNames {
         robot.lease_deadline?;
         self.install_stored_table(now, robot);
         if !self.downloader.has_attempt() {
-            let is_needed = self.get_zone_count(robot) < Some(robot.granted_zone_count)
+            let is_needed = self
+                .get_signed_names(robot)
+                .map(|names| names.current.len())
+                < Some(robot.granted_zone_count)
                 || now < self.refresh_until;
             self.is_renewal =
                 !is_needed && now >= self.downloader.poll_timeout() && self.start_renewal(now);
@@ -197,8 +215,9 @@ impl ZoneNames {
 
     /// Computes the length of the shortest table that the current attempt accepts.
     fn compute_zone_count_min(&self, robot: &RobotState) -> usize {
-        self.get_zone_count(robot)
-            .map_or(0, |count| count + usize::from(!self.is_renewal))
+        self.get_signed_names(robot).map_or(0, |names| {
+            names.count_names() + usize::from(!self.is_renewal)
+        })
     }
 
     /// Uses the stored table if enough of its signers remain. One of another site or cluster has none.
@@ -220,7 +239,7 @@ impl ZoneNames {
         robot: &RobotState,
         table: ZoneTable,
     ) -> Result<(), Box<dyn std::error::Error>> {
-        let zone_count = table.name_hashes.len();
+        let zone_count = table.names.count_names();
         if zone_count < self.compute_zone_count_min(robot) {
             return Err(format!("table has {zone_count} zones, expected more").into());
         }
@@ -230,7 +249,14 @@ impl ZoneNames {
         self.table = Some(VerifiedTable {
             cluster: robot.bundle.cluster,
             site: robot.site,
-            name_hashes: table.name_hashes.as_slice().into(),
+            name_hashes: (table.names.current.iter())
+                .map(|name| compute_zone_name_hash(name))
+                .collect(),
+            former_name_hashes: Vec::from_iter(
+                (table.names.former.iter())
+                    .map(|(name, zone)| (compute_zone_name_hash(name), *zone)),
+            ),
+            names: table.names.clone(),
             signed: Some((table, robot.bundle.epoch)),
             lease_deadline: robot.lease_deadline.unwrap_or_default(),
             renewal_time: None,
@@ -238,11 +264,10 @@ impl ZoneNames {
         Ok(())
     }
 
-    /// Returns the length of the table, if that verifies in the robot's epoch.
-    fn get_zone_count(&self, robot: &RobotState) -> Option<usize> {
+    /// Returns the names of the table, if that verifies in the robot's epoch.
+    fn get_signed_names(&self, robot: &RobotState) -> Option<&ZoneNameList> {
         self.table.as_ref()?.signed.as_ref()?;
-        self.get_name_hashes(robot.bundle.cluster, robot.site)
-            .map(|name_hashes| name_hashes.len())
+        self.get_names(robot.bundle.cluster, robot.site)
     }
 }
 

@@ -96,6 +96,7 @@ impl Fixture {
                 ending: Vec::new(),
                 admitted: vec![ZoneId(0)],
                 name_hashes: Some(["dock", "aisle"].map(compute_zone_name_hash).into()),
+                former_name_hashes: Vec::new(),
                 observe_only: self.observe_only,
             },
         };

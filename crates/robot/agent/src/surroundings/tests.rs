@@ -14,6 +14,7 @@ fn create_zones() -> ZoneState {
         ending: Vec::new(),
         admitted: vec![ZoneId(0)],
         name_hashes: Some(["dock", "lift"].map(compute_zone_name_hash).into()),
+        former_name_hashes: Vec::new(),
         observe_only: false,
     }
 }

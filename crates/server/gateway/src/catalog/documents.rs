@@ -87,7 +87,7 @@ impl Documents {
                 self.directory = Arc::new(signed.directory);
             }
             Document::ZoneTable(table) => {
-                self.zone_table = Some((table.name_hashes.len(), EncodedDocument::new(&table)))
+                self.zone_table = Some((table.names.count_names(), EncodedDocument::new(&table)))
             }
             Document::EpochPreview(preview) => {
                 self.epoch_preview =

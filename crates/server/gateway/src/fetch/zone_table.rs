@@ -13,7 +13,7 @@ impl ZoneAnswers {
     /// Computes the fewest zones of a table from `replica` that would be new.
     pub(super) fn compute_zone_count_min(&self, replica: ReplicaId) -> u16 {
         let table = self.0.get(&replica);
-        table.map_or(0, |table| table.name_hashes.len() as u16 + 1)
+        table.map_or(0, |table| table.names.count_names() as u16 + 1)
     }
 
     /// Stores `table` if it is new and has a valid signature of `replica`, and returns whether it does.
@@ -24,7 +24,7 @@ impl ZoneAnswers {
         replica: ReplicaId,
         table: ZoneTable,
     ) -> bool {
-        let is_valid = table.name_hashes.len() >= self.compute_zone_count_min(replica).into()
+        let is_valid = table.names.count_names() >= self.compute_zone_count_min(replica).into()
             && matches!(table.signatures[..], [(signer, _)] if signer == replica)
             && table.verify_signatures(bundle, site).is_ok();
         self.0.extend(is_valid.then_some((replica, table)));
@@ -40,9 +40,9 @@ impl ZoneAnswers {
     pub(super) fn combine_answers(&self, bundle: &TrustBundle) -> Option<ZoneTable> {
         let signer_count = bundle.get_fault_count_max() + 2;
         let combine_signatures = |candidate: &ZoneTable| ZoneTable {
-            name_hashes: candidate.name_hashes.clone(),
+            names: candidate.names.clone(),
             signatures: (self.0.values())
-                .filter(|answer| answer.name_hashes == candidate.name_hashes)
+                .filter(|answer| answer.names == candidate.names)
                 .take(signer_count)
                 .flat_map(|answer| answer.signatures.clone())
                 .collect(),
@@ -50,7 +50,7 @@ impl ZoneAnswers {
         (self.0.values())
             .map(combine_signatures)
             .filter(|table| table.signatures.len() == signer_count)
-            .max_by_key(|table| table.name_hashes.len())
+            .max_by_key(|table| table.names.count_names())
     }
 }
 
@@ -100,7 +100,7 @@ mod tests {
             let table = cluster.sign_zone_table(SITE, names, [replica]);
             answers.insert_answer(&cluster.bundle, SITE, ReplicaId(replica), table);
             let combined = answers.combine_answers(&cluster.bundle);
-            combined.map_or(0, |table| table.name_hashes.len())
+            combined.map_or(0, |table| table.names.count_names())
         });
         assert_eq!(zone_counts, [0, 0, 0, 0, 0, 1, 1, 0, 0, 2]);
     }

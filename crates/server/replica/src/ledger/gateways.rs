@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use qlease_core::zone_names::{ZoneStatement, ZoneTable, compute_zone_name_hash};
+use qlease_core::zone_names::{ZoneStatement, ZoneTable};
 use qlease_core::{Digest, RobotId, SiteId, WallTime};
 use qlease_registry::{Operator, OperatorLimits, ReaderList, Registry, Response};
 
@@ -108,7 +108,7 @@ pub(super) fn read_move_document(phase: &Phase, caller: &Digest, hash: &Digest) 
 }
 
 /// Returns the table of `site` with this replica's signature, if `caller` may read the site's feed
-/// and the site has at least `zone_count_min` zones.
+/// and the site has at least `zone_count_min` current and former zone names.
 pub(super) fn sign_zone_table(
     options: &ReplicaOptions,
     phase: &Phase,
@@ -117,20 +117,17 @@ pub(super) fn sign_zone_table(
     zone_count_min: u16,
 ) -> Option<ZoneTable> {
     let registry = &phase.get_log()?.state.registry;
-    let names = &find_accessible_site(phase, caller, site)?
-        .get_definition()
-        .zone_names;
-    if names.len() < usize::from(zone_count_min) {
+    let names = find_accessible_site(phase, caller, site)?.list_zone_names();
+    if names.count_names() < usize::from(zone_count_min) {
         return None;
     }
-    let name_hashes = Vec::from_iter(names.iter().map(|name| compute_zone_name_hash(name)));
     let signature = options.identity_key.sign(&ZoneStatement {
         cluster: registry.get_trust_bundle().cluster,
         site,
-        name_hashes: &name_hashes,
+        names: &names,
     });
     Some(ZoneTable {
-        name_hashes,
+        names,
         signatures: vec![(options.id, signature)],
     })
 }

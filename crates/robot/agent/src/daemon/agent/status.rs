@@ -13,12 +13,15 @@ impl Agent {
             self.robot.get_site_id(),
         );
         let zones = || self.robot.iter_admitted_zones(now);
+        let (name_hashes, former_name_hashes) =
+            self.zone_names.get_name_hashes(cluster, site).unzip();
         ZoneState {
             admitted: Vec::from_iter(
                 zones().filter_map(|(zone, deadline)| deadline.is_none().then_some(zone)),
             ),
             ending: Vec::from_iter(zones().filter_map(|(zone, deadline)| Some((zone, deadline?)))),
-            name_hashes: self.zone_names.get_name_hashes(cluster, site).cloned(),
+            name_hashes,
+            former_name_hashes: former_name_hashes.unwrap_or_default(),
             observe_only: self.reporter.is_observe_only,
         }
     }
@@ -52,6 +55,10 @@ impl Agent {
             .join_state
             .take_if(|_| self.robot.get_grant().is_some());
         setup.is_waiting_for_approval = setup.join_state == Some(crate::JoinState::Waiting);
+        let names = (self.zone_names).get_names(
+            self.robot.get_trust_bundle().cluster,
+            self.robot.get_site_id(),
+        );
         Status {
             motion,
             observe_only: self.reporter.is_observe_only,
@@ -59,6 +66,7 @@ impl Agent {
             epoch: self.robot.get_trust_bundle().epoch,
             site_version: self.robot.get_site_version(),
             zones: Vec::from_iter(self.robot.iter_admitted_zones(now).map(|(zone, _)| zone)),
+            zone_names: names.map(|names| names.current.clone()).unwrap_or_default(),
             slowdown_count: self.reporter.slowdown_count,
             slowdown_duration_ms: self.reporter.slowdown_duration.as_millis() as u64,
             limited_time: LimitedTime::from_totals(self.robot.list_limited_time(now)).into(),

@@ -53,7 +53,7 @@ impl<'a> Harness<'a> {
             if let Some(table) = tables[usize::from(request.gateway.port())]
                 && request_count % 3 != 0
             {
-                let zone_count_min = table.name_hashes.len() as u16 + 1;
+                let zone_count_min = table.names.count_names() as u16 + 1;
                 let mut reply = create_document_reply(
                     request.request_id,
                     request.selection,
@@ -72,10 +72,10 @@ impl<'a> Harness<'a> {
         request_count
     }
 
-    fn get_name_hashes(&self) -> Option<Vec<Digest>> {
+    fn get_names(&self) -> Option<ZoneNameList> {
         self.names
-            .get_name_hashes(self.robot.bundle.cluster, self.robot.site)
-            .map(|name_hashes| name_hashes.to_vec())
+            .get_names(self.robot.bundle.cluster, self.robot.site)
+            .cloned()
     }
 }
 
@@ -84,7 +84,7 @@ fn gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download()
     let cluster = TestCluster::new(1);
     let correct = cluster.sign_zone_table(SITE, &NAMES, [2, 3, 4]);
     let mut reordered = correct.clone();
-    reordered.name_hashes.reverse();
+    reordered.names.current.reverse();
     for forged in [
         None,
         Some(reordered),
@@ -96,9 +96,9 @@ fn gateway_with_two_byzantine_replicas_cannot_swap_names_or_block_the_download()
     ] {
         let mut harness = Harness::new(&cluster);
         harness.run_minute([forged.as_ref(); 2]);
-        assert_eq!(harness.get_name_hashes(), None);
+        assert_eq!(harness.get_names(), None);
         harness.run_minute([forged.as_ref(), Some(&correct)]);
-        assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes.clone()));
+        assert_eq!(harness.get_names(), Some(correct.names.clone()));
     }
 }
 
@@ -122,10 +122,10 @@ fn stored_table_needs_a_lease_and_three_signatures_but_no_download() {
         harness.names.stored = Some(stored);
         let deadline = harness.robot.lease_deadline.take();
         harness.run_minute([Some(&correct); 2]);
-        assert_eq!(harness.get_name_hashes(), None);
+        assert_eq!(harness.get_names(), None);
         harness.robot.lease_deadline = deadline;
         assert_eq!(harness.run_minute([Some(&correct); 2]) == 0, is_valid);
-        assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes.clone()));
+        assert_eq!(harness.get_names(), Some(correct.names.clone()));
     }
 }
 
@@ -154,7 +154,7 @@ fn gateway_that_answers_slowly_is_left_after_two_seconds() {
 #[test]
 fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
     let cluster = TestCluster::new(1);
-    let names = Vec::from_iter((0..1024).map(|index| format!("zone-{index}")));
+    let names = Vec::from_iter((0..1024).map(|index| format!("{index:064}")));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     let [first, second, largest] =
         [1, 2, 1024].map(|count| cluster.sign_zone_table(SITE, &names[..count], [0, 1, 2]));
@@ -164,7 +164,7 @@ fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
 
     harness.robot.granted_zone_count = 2;
     harness.run_minute([Some(&first), Some(&second)]);
-    assert_eq!(harness.get_name_hashes(), Some(second.name_hashes));
+    assert_eq!(harness.get_names(), Some(second.names));
 
     // A client keeps naming the zone, while the attempt timeout grows to fit the lossy link.
     for _ in 0..3 {
@@ -172,10 +172,10 @@ fn table_is_downloaded_again_only_for_a_new_zone_or_site() {
         harness.run_minute([Some(&largest); 2]);
     }
     assert_eq!(harness.run_minute([Some(&largest); 2]), 0);
-    assert_eq!(harness.get_name_hashes(), Some(largest.name_hashes));
+    assert_eq!(harness.get_names(), Some(largest.names));
 
     harness.robot.site = SiteId(2);
-    assert_eq!(harness.get_name_hashes(), None);
+    assert_eq!(harness.get_names(), None);
 }
 
 #[test]
@@ -185,7 +185,7 @@ fn r11_table_is_not_accepted_while_the_bundle_may_name_replaced_replicas() {
     let mut harness = Harness::new(&cluster);
     harness.robot.lease_deadline = None;
     assert_eq!(harness.run_minute([Some(&table); 2]), 0);
-    assert_eq!(harness.get_name_hashes(), None);
+    assert_eq!(harness.get_names(), None);
 }
 
 /// Returns the next epoch of `TestCluster::new(1)`, in which replica 2 has another identity key.
@@ -203,13 +203,13 @@ fn r11_table_that_a_replaced_replica_signed_ends_with_the_last_lease_of_its_epoc
     let correct = next.sign_zone_table(SITE, &NAMES, [3, 4, 5]);
     let mut harness = Harness::new(&cluster);
     harness.run_minute([Some(&forged); 2]);
-    assert_eq!(harness.get_name_hashes(), Some(forged.name_hashes.clone()));
+    assert_eq!(harness.get_names(), Some(forged.names.clone()));
 
     harness.robot.bundle = &next.bundle;
     harness.run_steps(LEASE_STEP_COUNT, [Some(&forged); 2]);
-    assert_eq!(harness.get_name_hashes(), None);
+    assert_eq!(harness.get_names(), None);
     harness.run_minute([Some(&forged), Some(&correct)]);
-    assert_eq!(harness.get_name_hashes(), Some(correct.name_hashes));
+    assert_eq!(harness.get_names(), Some(correct.names));
 }
 
 #[test]
@@ -225,7 +225,7 @@ fn epoch_change_does_not_interrupt_a_correct_table() {
         let mut request_count = 0;
         for _ in 0..2 * LEASE_STEP_COUNT {
             request_count += harness.run_steps(1, [Some(&table); 2]);
-            assert_eq!(harness.get_name_hashes(), Some(table.name_hashes.clone()));
+            assert_eq!(harness.get_names(), Some(table.names.clone()));
         }
         assert_eq!(request_count > 0, needs_download);
     }
@@ -246,12 +246,12 @@ fn spare_signature_outlasts_successive_replacements_without_a_download_in_time()
 
     harness.robot.bundle = &first.bundle;
     harness.run_minute([None; 2]);
-    assert_eq!(harness.get_name_hashes(), Some(table.name_hashes.clone()));
+    assert_eq!(harness.get_names(), Some(table.names.clone()));
     let renewed = cluster.sign_zone_table(SITE, &NAMES, [0, 1, 3, 4]);
     harness.run_steps(12_000, [Some(&renewed); 2]);
     assert_eq!(harness.run_steps(24_000, [Some(&renewed); 2]), 0);
 
     harness.robot.bundle = &second.bundle;
     harness.run_minute([None; 2]);
-    assert_eq!(harness.get_name_hashes(), Some(table.name_hashes));
+    assert_eq!(harness.get_names(), Some(table.names));
 }
