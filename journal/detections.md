@@ -25,6 +25,12 @@ acceleration terms, with two sigma, and with the better end of the interval. Wit
 Tracks also need the separation itself to be true. With 1.3 m declared for robots of 0.7 m, half of the impostors' detections were trusted, and a track that
 began at an impostor followed it to 1.39 m from the peer. So the separation is one of P6's assumptions, and a policy can raise it only to the robot's own limit.
 
+## The neighbour's zone
+
+A robot that was admitted only to the aisle slowed a robot in the lift that it passed. Now a peer that lacks the observer's zones is also trusted if it has
+every zone within the error bound of its detection. Requiring those zones of every peer would cost a map look-up for each detection, and would slow
+observers whenever a neighbour drives near a zone that it lacks. A call that names a zone keeps asking about that zone, because a lift relies on that.
+
 ## Introductions
 
 The first runs over the real exchange limited robots for 1.0% of the time in aisles and 6.3% on the grid, against 1.5 and 0.7 with an ideal carrier. Nine

@@ -166,9 +166,8 @@ def test_invalid_and_stale_scans_give_no_trust(site: Cluster) -> None:
         assert check_peer(**fields)["code"] == "invalid_request"
 
 
-def test_map_and_policy_apply_within_the_bounds_of_the_file(site: Cluster) -> None:
-    (agent,) = site.start_agents("amr-1")
-    assert check_scan(agent, 0, zone=None)["reason"] == "map_unavailable"
+def set_map(site: Cluster) -> None:
+    """The dock ends at x = 5 m, where the aisle begins."""
     zones = [
         {
             "zoneId": name,
@@ -179,6 +178,29 @@ def test_map_and_policy_apply_within_the_bounds_of_the_file(site: Cluster) -> No
     ]
     Path("map.json").write_text(json.dumps({"mapId": "floor-1", "zoneSetId": "a", "zones": zones}))
     site.submit_change("site set-map north map.json")
+
+
+def test_neighbour_is_judged_in_its_own_zone(site: Cluster) -> None:
+    observer, passer = site.start_agents("observer", "passer")
+    set_map(site)
+    site.submit_change("robot move passer --to-site north --to-zone aisle")
+
+    def check_passer(x: float, zone: str | None = None) -> str | None:
+        check_scan(passer, x, zone=None)
+        response = check_scan(observer, 3, [x], zone=zone)
+        ((robot_id, reason),) = list_matches(response)
+        assert reason or response["speed_limit_m_s"] is None
+        return reason if robot_id else "unmatched"
+
+    wait_until(lambda: check_passer(4.5) == "zone_not_admitted", "it is untrusted in the dock")
+    wait_until(lambda: check_passer(6) is None, "it is trusted in the aisle")
+    wait_until(lambda: check_passer(6, "dock") == "zone_not_admitted", "a named zone applies")
+
+
+def test_map_and_policy_apply_within_the_bounds_of_the_file(site: Cluster) -> None:
+    (agent,) = site.start_agents("amr-1")
+    assert check_scan(agent, 0, zone=None)["reason"] == "map_unavailable"
+    set_map(site)
     wait_until(lambda: "reason" not in check_scan(agent, 0, zone=None), "the map gives the zone")
     assert check_scan(agent, 4.9, zone=None)["reason"] == "zone_not_admitted"
     for sigma_m in (0.03, 1):

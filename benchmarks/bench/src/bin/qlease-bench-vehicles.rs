@@ -155,7 +155,7 @@ fn check_scan(index: u32, robot: &mut Robot, matcher: &mut Matcher) {
         &scan,
         &settings,
         peers,
-        |_, handle| match robot.check_peer(now, handle, ZoneId(0)) {
+        |_, handle, _| match robot.check_peer(now, handle, ZoneId(0)) {
             Verdict::Trusted { valid_until } => Ok(valid_until),
             Verdict::Untrusted(reason) => Err(NeighbourReason::Verdict(reason)),
         },

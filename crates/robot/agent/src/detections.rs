@@ -125,7 +125,7 @@ pub fn match_detections<'a, Peer>(
     scan: &Scan,
     settings: &DetectionSettings,
     peers: impl Iterator<Item = ((&'a RobotId, Peer), PeerPose)>,
-    check_peer: impl Fn(&RobotId, Peer) -> Result<MonotonicTime, NeighbourReason>,
+    check_peer: impl Fn(&RobotId, Peer, &Detection) -> Result<MonotonicTime, NeighbourReason>,
 ) -> Vec<Match> {
     let is_current = scan.is_current(now);
     let mut matches = Vec::from_iter(scan.get_detections().iter().map(|detection| {
@@ -154,7 +154,7 @@ pub fn match_detections<'a, Peer>(
                 let entry = &mut matches[index];
                 // An untrusted peer's claim to the same position must not slow the robot.
                 if entry.reason.is_some() {
-                    let result = check_peer(robot_id, peer);
+                    let result = check_peer(robot_id, peer, &scan.get_detections()[index]);
                     *entry = Match {
                         robot_id: Some(robot_id.clone()),
                         reason: result.err(),
@@ -189,6 +189,17 @@ impl CheckContext<'_> {
             .ok_or(LimitReason::ZoneNamesUnavailable))
     }
 
+    /// Returns the end of the trust in `peer` in all of `zones`.
+    fn check_peer_in_zones(
+        &self,
+        peer: &PeerState,
+        zones: &ZoneSet,
+    ) -> Result<MonotonicTime, NeighbourReason> {
+        zones.iter().try_fold(MonotonicTime::MAX, |deadline, zone| {
+            Ok(deadline.min(self.check_peer(Some(peer), Some(zone))?))
+        })
+    }
+
     /// Evaluates `request`, from which `scan` was validated.
     pub(crate) fn check_detections<'a>(
         &self,
@@ -198,13 +209,22 @@ impl CheckContext<'_> {
         peers: impl Iterator<Item = (&'a RobotId, &'a PeerState)>,
     ) -> Result<DetectionResult, RequestError> {
         let zones = self.find_scan_zones(state, request, scan)?;
-        let check_peer = |_: &RobotId, peer: &PeerState| {
+        let own_deadline = zones.as_ref().ok().and_then(|zones| {
+            zones.iter().try_fold(MonotonicTime::MAX, |deadline, zone| {
+                Some(deadline.min(self.zones.find_deadline(self.now, zone)?))
+            })
+        });
+        // A caller that names a zone asks about that one, and so does equipment, which has no admission.
+        let map = (state.map.as_ref()).filter(|_| request.zone.is_none() && own_deadline.is_some());
+        let check_peer = |_: &RobotId, peer: &PeerState, detection: &Detection| {
             let zones = zones.as_ref().or(Err(NeighbourReason::ZoneUnknown))?;
-            let mut verdicts = zones
-                .iter()
-                .map(|zone| self.check_peer(Some(peer), Some(zone)));
-            verdicts.try_fold(MonotonicTime::MAX, |deadline, verdict| {
-                Ok(deadline.min(verdict?))
+            self.check_peer_in_zones(peer, zones).or_else(|reason| {
+                let peer_zones = map.and_then(|map| {
+                    let position = scan.locate_detection(detection);
+                    let bound_m = scan.compute_detection_bound_m(detection);
+                    locate_position(&map.locator, &request.pose.map, position, bound_m).ok()
+                });
+                self.check_peer_in_zones(peer, &peer_zones.ok_or(reason)?)
             })
         };
         let mut proxied_ids = Vec::new();
@@ -218,11 +238,6 @@ impl CheckContext<'_> {
             entry.proxied = (entry.robot_id.as_ref()).is_some_and(|id| proxied_ids.contains(&id));
         }
 
-        let own_deadline = zones.as_ref().ok().and_then(|zones| {
-            zones.iter().try_fold(MonotonicTime::MAX, |deadline, zone| {
-                Some(deadline.min(self.zones.find_deadline(self.now, zone)?))
-            })
-        });
         let reason = match (self.motion.reason, &zones) {
             (Some(reason), _) => Some(LimitReason::Motion(reason)),
             _ if !scan.is_current(self.now) => Some(LimitReason::StaleScan),
@@ -260,8 +275,17 @@ pub fn locate_zones(
     pose: &OwnPose,
     bound_m: f64,
 ) -> Result<ZoneSet, LimitReason> {
+    locate_position(locator, &pose.map, [pose.x, pose.y], bound_m)
+}
+
+fn locate_position(
+    locator: &ZoneLocator,
+    map_id: &str,
+    position: [f64; 2],
+    bound_m: f64,
+) -> Result<ZoneSet, LimitReason> {
     let find_zones = |radius_m| {
-        let zones = locator.find_touched_zones(&pose.map, [pose.x, pose.y], radius_m);
+        let zones = locator.find_touched_zones(map_id, position, radius_m);
         zones
             .filter(|zones| !zones.is_empty())
             .ok_or(LimitReason::OutsideZones)

@@ -186,6 +186,12 @@ impl<'a> Scan<'a> {
         ]
     }
 
+    /// Returns the distance from [`Self::locate_detection`] within which the object's centre is.
+    pub fn compute_detection_bound_m(&self, detection: &Detection) -> f64 {
+        let sigma_m = self.values.position_sigma_m;
+        GATE_SIGMA_COUNT * libm::sqrt(sigma_m * sigma_m + self.compute_variance(detection))
+    }
+
     /// Returns whether the object of `detection` can be within the neighbour radius.
     pub fn is_near(&self, detection: &Detection) -> bool {
         let radius_m = self.values.neighbour_radius_m + GATE_SIGMA_COUNT * detection.sigma_m;

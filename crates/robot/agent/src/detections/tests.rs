@@ -251,3 +251,25 @@ fn uncertain_time_or_zone_gives_the_limit_and_no_trust() {
         );
     }
 }
+
+#[test]
+fn peer_needs_only_the_zones_at_its_own_position() {
+    for (own_x, zone, peer_x, valid_until_ms, expected) in [
+        (8.0, None, 11.0, 12_000, Value::Null),
+        (8.0, None, 11.0, 0, json!("grant_removed")),
+        // Its error bound reaches into the observer's zone.
+        (8.0, None, 10.2, 12_000, json!("zone_not_admitted")),
+        (8.0, None, 9.0, 12_000, json!("zone_not_admitted")),
+        (1.0, None, -1.0, 12_000, json!("zone_not_admitted")),
+        (8.0, Some("dock"), 11.0, 12_000, json!("zone_not_admitted")),
+        // The observer itself lacks a zone that it touches.
+        (9.9, None, 12.0, 12_000, json!("zone_not_admitted")),
+    ] {
+        let mut fixture = Fixture::new();
+        (fixture.pose.x, fixture.zone) = (own_x, zone);
+        fixture.add_peer("peer", peer_x, 1, valid_until_ms);
+        let result = fixture.check_detections(&[(peer_x - own_x, ObjectClass::Robot)]);
+        assert_eq!(result["matches"][0]["reason"], expected, "{own_x} {peer_x}");
+        assert_eq!(result["speed_limit_m_s"].is_null(), expected.is_null());
+    }
+}

@@ -106,7 +106,7 @@ impl Detector {
                 &scan,
                 &self.settings,
                 peers,
-                |robot_id, handle| {
+                |robot_id, handle, _| {
                     // The simulator has no true position of a real robot that joins its site.
                     let peer = world
                         .find_robot(profile.site, robot_id)
