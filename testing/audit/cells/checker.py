@@ -5,6 +5,7 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import zip_longest
 from pathlib import Path
 
 from audit.cells.floor import NEIGHBOUR_RADIUS_M, SEPARATION_M, Track
@@ -28,6 +29,8 @@ REGISTER_CHECKS = {
     "aisle": "zone_admission_holds",
 }
 ADVISORY_LIFETIME_US = 2_000_000
+# R13: the most by which the clock reading of a block is old.
+BLOCK_TIME_ERROR_US = 1_000_000
 # More than the error of a detection.
 RADIUS_MARGIN_M = 0.2
 # The least value of a figure, or of a check's observation count.
@@ -44,6 +47,9 @@ MINIMUM_WORK = {
     "read_is_fresh": 50,
     "final_state_is_durable": 30,
     "acknowledged_change_is_logged": 15,
+    "stream_matches_log": 100,
+    "hourly_robot_count": 5,
+    "ended_key_is_refused": 2,
     "verified_lease_count": 5,
     "fleet_renewal_count": 500,
 }
@@ -66,6 +72,8 @@ class Checker:
         self.settings = history["run"][0].request
         self.tracks = {robot: Track(**track) for robot, track in self.settings["tracks"].items()}
         self.registers = Registers(history)
+        logs = history["final_log"][-1:]
+        self.log = [decision for log in logs for decision in log.response["output"] or []]
         moves = [change for change in history["change"] if change.request["action"] == "move"]
         self.moved_robots = {move.request["robot"] for move in moves}
         self.trusts = [*self._list_agent_trusts(), *self._list_other_trusts()]
@@ -214,11 +222,9 @@ class Checker:
             self.report.check_condition("robot_has_one_owner", owner_counts[robot] == 1, robot)
 
     def check_log(self) -> None:
-        logs = self.history["final_log"][-1:]
         applied_reasons = {
             decision["reason"]
-            for log in logs
-            for decision in log.response["output"] or []
+            for decision in self.log
             if any(entry["result"] == "applied" for entry in decision["entries"])
         }
         for change in self.history["change"]:
@@ -229,6 +235,40 @@ class Checker:
             elif has_no_effect(change) and change.request["action"] != "move":
                 # A refused move can log its first step and the cancellation.
                 self.report.check_condition("refused_change_has_no_effect", not is_applied, change)
+
+    def check_stream(self) -> None:
+        """The stream of each cell has every entry of its log once, and in order."""
+        for stream in self.history["stream"]:
+            for cell in set(self.settings["sites"].values()):
+                expected = [
+                    (decision["sequence"], index, entry["action"], entry["result"])
+                    for decision in sorted(self.log, key=lambda decision: decision["sequence"])
+                    for index, entry in enumerate(decision["entries"])
+                    if decision["cell"] == cell
+                ]
+                streamed = [
+                    (entry["sequence"], entry["index"], entry["action"], entry["result"])
+                    for entry in stream.response["entries"]
+                    if entry["cell"] == cell
+                ]
+                for pair in zip_longest(expected, streamed[: len(expected)]):
+                    self.report.check_condition("stream_matches_log", pair[0] == pair[1], pair)
+
+    def check_limited_keys(self) -> None:
+        """R16, for a run of under an hour."""
+        robots = {
+            entry["target"]
+            for decision in self.log
+            for entry in decision["entries"]
+            if decision["reason"] == "hourly" and entry["result"] == "applied"
+        }
+        self.report.add_count("hourly_robot_count", len(robots))
+        is_within = len(robots) <= self.settings["hourly_limit"]
+        self.report.check_condition("hourly_limit_holds", is_within, robots)
+        for event in self.history["ending_key"]:
+            end_us = convert_time(self.settings["key_end"], event) + BLOCK_TIME_ERROR_US
+            if event.start_us > end_us:
+                self.report.check_condition("ended_key_is_refused", event.response["code"], event)
 
     def check_progress(self) -> None:
         history, report = self.history, self.report
@@ -263,6 +303,8 @@ def check_history(history: History) -> Report:
     checker.check_pauses()
     checker.check_reads()
     checker.check_log()
+    checker.check_stream()
+    checker.check_limited_keys()
     checker.check_progress()
     return checker.report
 

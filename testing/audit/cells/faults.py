@@ -233,10 +233,13 @@ class ClientFaults:
             paths = [path for path in agent.state_directory.iterdir() if path.name != "robot.key"]
             return kill_processes(warehouse, [agent], paths)
         action, target = kind.split("_")
-        process = {"agent": agent, "proxy": warehouse.proxy, "broker": warehouse.broker}[target]
+        proxies = self._generator.sample(warehouse.proxies, self._generator.randint(1, 2))
+        processes: list[Process] = {"proxy": proxies, "broker": [warehouse.broker]}.get(
+            target, [agent]
+        )
         if action == "pause":
-            return pause_processes([process])
-        return kill_processes(warehouse, [process])
+            return pause_processes(processes)
+        return kill_processes(warehouse, processes)
 
     @contextmanager
     def _delay_vehicles(self) -> Iterator[None]:

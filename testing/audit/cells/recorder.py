@@ -1,5 +1,6 @@
 """The phases of one recorded run: set-up, load with faults, and the final reads."""
 
+import json
 import random
 import time
 from collections.abc import Callable
@@ -8,7 +9,7 @@ from contextlib import closing
 from functools import partial
 from pathlib import Path
 
-from system.harness import Cells
+from system.harness import Cells, Process, wait_until
 
 from audit.cells.faults import (
     CLIENT_FAULTS,
@@ -17,10 +18,11 @@ from audit.cells.faults import (
     ServerFaults,
     kill_processes,
 )
+from audit.cells.limited_keys import LimitedKeys
 from audit.cells.operators import COMMAND_TIMEOUT, Cycles, record_command
 from audit.cells.robots import CHANGED_AGENTS, LANES, MOVED_AGENTS, SITES, STEADY_AGENTS
-from audit.cells.warehouse import Fleet, Warehouse
-from audit.history import HistoryWriter, read_clock_us
+from audit.cells.warehouse import LIVENESS_TIMEOUT_S, Fleet, Warehouse
+from audit.history import HistoryWriter, Json, read_clock_us
 from audit.recorder.processes import Loops
 
 LOCAL_CYCLES = ["revocation", "grant_end", "zone_removal", "zone_end"]
@@ -33,13 +35,16 @@ def record_history(cells: Cells, path: Path, seed: int, duration_s: int, fleet_s
     Each cell also serves `fleet_size` simulated robots.
     """
     with closing(HistoryWriter(path)) as writer, closing(Loops(writer)) as loops:
+        stream = cells.start_qlease("audit list --follow --from 1 --output json")
         warehouse = Warehouse(cells, seed, writer)
         with ThreadPoolExecutor() as executor:
+            keys_task = executor.submit(LimitedKeys, cells["south"], writer)
             fleets = list(
                 executor.map(lambda site: Fleet(cells[site], seed, fleet_size, duration_s), SITES)
             )
             server_faults = list(executor.map(partial(ServerFaults, warehouse), SITES))
-        settings = {
+        limited_keys = keys_task.result()
+        settings = limited_keys.settings | {
             "seed": seed,
             "sites": warehouse.initial_sites,
             "tracks": {robot: vars(track) for robot, track in warehouse.tracks.items()},
@@ -48,13 +53,13 @@ def record_history(cells: Cells, path: Path, seed: int, duration_s: int, fleet_s
         writer.record_event("run", read_clock_us(), settings, {})
         for fleet in fleets:
             fleet.start_processes()
-        start_clients(warehouse, loops)
+        start_clients(warehouse, limited_keys, loops)
         for robot in LANES:
             warehouse.record_trust(warehouse.initial_sites[robot], robot, "the start")
         final_sites = run_faults(warehouse, server_faults, time.monotonic() + duration_s)
         for fleet in fleets:
             fleet.record_report(writer)
-        record_final_state(warehouse, final_sites)
+        record_final_state(warehouse, final_sites, stream)
         # Their threads must not write to a closed history.
         clients = [vehicle.client for vehicle in warehouse.vehicles.values()]
         for client in warehouse.fleet_manager.client, *clients:
@@ -62,7 +67,7 @@ def record_history(cells: Cells, path: Path, seed: int, duration_s: int, fleet_s
             client.loop_stop()
 
 
-def start_clients(warehouse: Warehouse, loops: Loops) -> None:
+def start_clients(warehouse: Warehouse, limited_keys: LimitedKeys, loops: Loops) -> None:
     def start_loop(name: str, action: Callable[[random.Random], None], interval_s: float) -> None:
         loops.start_loop(partial(action, random.Random(f"{warehouse.seed}/{name}")), interval_s)
 
@@ -75,6 +80,8 @@ def start_clients(warehouse: Warehouse, loops: Loops) -> None:
         client = cells[site].create_agent(STEADY_AGENTS[site][1])
         start_loop(f"{site}/surroundings", partial(planners.check_surroundings, client), 0.1)
         start_loop(f"{site}/leases", partial(verify_lease, warehouse, site), 0.3)
+    for index, name in enumerate(["ending", "hourly", "hourly", "hourly"]):
+        start_loop(f"key-{index}", partial(limited_keys.revoke_robot, name), 2)
     command = f"robot list {' '.join(LANES)} {COMMAND_TIMEOUT}"
     loops.start_loop(partial(record_command, warehouse.writer, cells, "read", command), 0.5)
 
@@ -124,22 +131,38 @@ def run_faults(
     return {robot: cycle.site for robot, cycle in cycles.items()}
 
 
-def record_final_state(warehouse: Warehouse, final_sites: dict[str, str]) -> None:
+def record_final_state(warehouse: Warehouse, final_sites: dict[str, str], stream: Process) -> None:
     """Restart every server, so that the final reads come from what the disks hold."""
     cells, writer = warehouse.cells, warehouse.writer
     servers = [server for site in SITES for server in cells[site].replicas + cells[site].gateways]
     with kill_processes(warehouse, servers):
         pass
-    for kind, command in (
-        ("final_read", f"robot list {' '.join(LANES)}"),
-        ("final_log", "audit list --from 1"),
-    ):
-        warehouse.record_liveness(
-            "recovery",
-            kind,
-            lambda: record_command(writer, cells, kind, command)["code"] == 0,  # noqa: B023
-        )
+
+    def record_output(kind: str, command: str) -> list[Json]:
+        def read_output() -> list[Json] | None:
+            response = record_command(writer, cells, kind, command)
+            return None if response["code"] else list(response["output"])
+
+        return wait_until(read_output, f"{command} succeeds", LIVENESS_TIMEOUT_S)
+
+    def list_streamed_entries() -> list[Json]:
+        lines = stream.read_log().split("\n")[:-1]
+        events = [json.loads(line) for line in lines if line.startswith("{")]
+        return [event for event in events if event["type"] == "entry"]
+
+    record_output("final_read", f"robot list {' '.join(LANES)}")
+    decisions = record_output("final_log", "audit list --from 1")
+    expected = {(item["cell"], item["sequence"], len(item["entries"]) - 1) for item in decisions}
+    warehouse.record_liveness(
+        "recovery",
+        "the audit stream",
+        lambda: (
+            expected
+            <= {(item["cell"], item["sequence"], item["index"]) for item in list_streamed_entries()}
+        ),
+    )
+    writer.record_event("stream", read_clock_us(), {}, {"entries": list_streamed_entries()})
     for robot, site in final_sites.items():
         warehouse.record_trust(site, robot, "the end")
-    for process in *servers, *warehouse.agents.values(), warehouse.proxy, warehouse.broker:
+    for process in *servers, *warehouse.agents.values(), *warehouse.proxies, warehouse.broker:
         warehouse.record_exit(process)

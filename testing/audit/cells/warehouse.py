@@ -72,8 +72,10 @@ class Warehouse:
             }
             for vehicle in self.vehicles.values():
                 vehicle.clock_offset_s = generator.uniform(-3600, 3600)
-            self.broker, self.proxy = site.broker, site.start_proxy()
-        site.approve_robots(list(VEHICLE_VERSIONS))
+            self.broker, self.proxies = site.broker, [site.start_proxy()]
+            site.approve_robots(list(VEHICLE_VERSIONS))
+            # The standby needs the key that the first proxy has created.
+            self.proxies.append(site.start_proxy())
         north.submit_change("robot admit --to-zone aisle", *VEHICLE_VERSIONS)
 
     def carry_robot(self, robot: str, site: str) -> None:
