@@ -72,7 +72,7 @@
         qlease_backup_options: >-
           {{ ['--backup-trust-bundle', qlease_selection_bundle_file, '--backup'] + qlease_selection.files
              + (qlease_administrator_options + ['--approval-threshold=' ~ qlease_approval_threshold] if qlease_selection.replaces_operators else [])
-             + ['--with-other-cells' if qlease_cell_count | default(1) > 1 else '--single-cluster']
+             + ['--with-other-cells' if qlease_has_other_cells | bool else '--single-cluster']
              + ['--assume-no-later-revocations' if qlease_selection.keeps_active_robots else '--unconfirmed-out=' ~ qlease_unconfirmed_file] }}
 
     - name: Record the selection's success
@@ -126,7 +126,7 @@
       failed_when: false
       delegate_to: localhost
       run_once: true
-      when: qlease_cell_count | default(1) > 1
+      when: qlease_has_other_cells | bool
 
     # A reinstatement of such an ID would lift a revocation in its new cell, or that of its reconciliation.
     - name: Remove the robots that have moved from the unconfirmed ones
@@ -134,7 +134,8 @@
         path: "{{ qlease_unconfirmed_file }}"
         regexp: "^{{ item.id | regex_escape }}$"
         state: absent
-      loop: "{{ qlease_reconciliation.stdout | from_json | rejectattr('kind', 'eq', 'unfinished') | list if qlease_reconciliation.rc | default(1) == 0 else [] }}"
+      loop: "{{ qlease_reconciliation.stdout | from_json if qlease_reconciliation.rc | default(1) == 0 else [] }}"
+      when: item.kind != 'unfinished'
       delegate_to: localhost
       run_once: true
 
@@ -181,7 +182,7 @@
           {% if qlease_selection.is_complete %}That includes every acknowledged decision, assuming that at most
           {{ qlease_selection.tolerated_fault_count }} of them were faulty, truncated or rolled back.
           {% else %}Later decisions may be missing; the backup ends at {{ qlease_selection.ends_at or 'an unknown time' }}.{% endif %}
-          {% if qlease_selection.keeps_active_robots %}Its active robots are active{{ ' after the reconciliation' if qlease_cell_count | default(1) > 1 else '' }}.
+          {% if qlease_selection.keeps_active_robots %}Its active robots are active{{ ' after the reconciliation' if qlease_has_other_cells | bool else '' }}.
           {% else %}Its active robots are revoked until confirmed. Review {{ qlease_unconfirmed_file }},
           and pass it to `qlease robot reinstate --ids-from`.{% endif %}
           {% if qlease_reconciliation.rc | default(0) != 0 %}No robot of the backup is active until you repeat `qlease cell reconcile --cell {{ qlease_cell }}`,

@@ -33,6 +33,7 @@ qlease_needs_package: "{{ qlease_installed_checksum | default(qlease_recorded.ql
 qlease_cluster_line: "{{ lookup('file', qlease_directory + '/trust-bundle.toml').splitlines() | select('match', 'cluster = ') | first }}"
 # The configuration that covers all cells.
 qlease_fleet_directory: "{{ qlease_directory }}{{ '/../..' if qlease_robot_group is defined and qlease_operator_file_name == 'operator.toml' else '' }}"
+qlease_has_other_cells: "{{ qlease_cell_count | default(1) > 1 }}"
 qlease_fleet_options: ["--config={{ qlease_fleet_directory }}/operator.toml", --output=json]
 qlease_move_options: "{{ ['--to-cell', qlease_cell, '--reason=deployment', '--yes'] + qlease_fleet_options }}"
 qlease_sites: "{{ groups.gateways | map('extract', hostvars, ['qlease_gateway', 'site']) | unique | list }}"
