@@ -38,3 +38,18 @@ The Python files are in `testing/system`, and `shared.test.js` is in `crates/ope
 - `recover-fails-with-debian-ansible` expects an active robot after a recovery from two directories. `recovery-without-fault-margin-activates-revoked-robot` expects a revoked one,
   and the playbook cannot tell the two cases apart. [A restore revokes robots until they are confirmed](exact-restore.md), so the test confirms the robot first.
 - The test of the directory sync ran only `robot export`, although the script's `backup create` has its own writer. It now runs both, and verifies the backup.
+
+## The remaining known issues
+
+Each row of [the known issues](../docs/known-issues.md) was read for lost data, a wrong answer or a leak under default settings.
+
+| Rows | Result |
+|---|---|
+| A robot that is active in two cells after a restore | [Fixed](cell-moves.md#recovery) |
+| Modes for a removed key at an isolated gateway | A leak. Two parts are fixed, and [the rest is impossible to fix](bugs/isolated-gateway-keeps-removed-operator.md). |
+| A replica without its disk beside two faulty ones | It stops instead of answering, [which no protocol avoids](bugs/empty-replica-cannot-rejoin-beside-two-faulty.md). |
+| Backlogs, bursts and parallel commands | They delay an acknowledgement, and report no success before it. |
+| A lost notice | Distrust comes later than its target, but within the promised 2.5 s. |
+| Forged datagrams | They slow robots. A false gateway reads no more than any listener on that network, as [the threat model](../docs/threat-model.md) states. |
+| Radio capacity, processor time, clock slew, boots and false introductions | They only slow robots. |
+| The simulator's traffic after a first boot | An estimate with a stated error, and no verdict |

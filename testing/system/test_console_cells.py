@@ -381,3 +381,16 @@ def test_console_saves_a_selector_whose_only_cell_is_cut(sandbox: Sandbox) -> No
     (saved,) = (entry for entry in cells.read_json("decision pending") if "selector" in entry)
     cells.run_qlease("decision discard", saved["digest"])
     wait_until(lambda: not read_api(console, "/overview")["pending_errors"], "the alert ends")
+
+
+def test_console_delivers_a_retirement_to_a_cut_cell(sandbox: Sandbox) -> None:
+    cells = start_cells(sandbox, "north", "south")
+    console, south = Console(cells), cells["south"]
+    south.cut_wan()
+    wait_for_silent_cells(console, "south")
+    status, operation = submit_preview(console, preview_change(console, "retire", ids=["s-1"]))
+    assert (status, list_missing_cells(operation["report"])) == (409, [("south", True)])
+    south.restore_wan()
+    wait_until(lambda: south.get_robot_statuses()["s-1"] == "retired", "s-1 is retired")
+    assert south.get_robot_statuses() == {"s-1": "retired", "s-2": "active", "s-3": "active"}
+    wait_until(lambda: cells.read_json("decision pending") == [], "no decision is saved")
