@@ -62,7 +62,7 @@ each vehicle keeps its own task and port. Cores share the trust bundle, the map 
 | Claims of 550 ms, no spread start, and a first sync within the pose period instead of 1 s | 2,000 | 2.8 to 3.0 |
 | Each signature verified once for all cores, and the third session | 2,000 | 2.5 to 2.6 |
 
-The changes within a row were not measured apart. About 0.6 s is the election and 0.7 s the two periods that date a first pose. The rest is sessions, leases and
+A later commit took 2.7 and 2.9 s, in two runs that shared one machine. The changes within a row were not measured apart. About 0.6 s is the election and 0.7 s the two periods that date a first pose. The rest is sessions, leases and
 8,000 key exchanges. The guess that a changing site would need shared verification was wrong: one change a second added only 0.1 cores without it.
 
 A proxy that became active again first resumed its old cores, and gateways reported their keys as cloned. It now starts new ones after any foreign claim or new session.

@@ -5,6 +5,8 @@ import re
 import signal
 from pathlib import Path
 
+import pytest
+
 from .harness import Cluster, OffsetClock, assert_holds, wait_until
 from .harness.cluster import REPOSITORY
 from .harness.http import send_http_request
@@ -21,7 +23,7 @@ from .test_cell_split import create_cell, switch_gateway
 
 POSE_LIFETIME_S = 1.5
 UUID = "0d6c1f3e-52b7-4a8e-8c11-6e2f9a7b3d05"
-MONITORING_ADDRESS = "127.0.0.1:7601"
+MONITORING_ADDRESS = "127.0.0.1:7901"
 
 
 def assert_distrust(warehouse: ProxiedSite, vehicle: MockVehicle, duration_s: float = 1) -> None:
@@ -43,6 +45,18 @@ def test_ended_admission_limits_a_vehicle_in_that_zone(site: Cluster) -> None:
     site.submit_change("robot admit acme.17 --to-zone aisle --until 3s")
     warehouse.wait_for_reason("17", "zone_not_admitted")
     assert vehicle.paused_at_s is None
+
+
+def test_operators_see_a_vehicle_outside_every_zone(site: Cluster) -> None:
+    set_map(site)
+    warehouse, vehicle = ProxiedSite(site, ["17"]), MockVehicle(site.sandbox, "17", "2.1.0", 50)
+    warehouse.start_proxy()
+    warehouse.approve_robots([vehicle.robot_id])
+    warehouse.wait_for_reason("17", "outside_zones")
+    wait_until(
+        lambda: "zone_not_admitted" in site.run_qlease("robot explain acme.17 -o json").stdout,
+        "the vehicle reports its limit, as an agent does",
+    )
 
 
 def test_clock_step_hides_no_delay_that_begins_with_it(site: Cluster) -> None:
@@ -106,19 +120,25 @@ def test_flood_of_empty_messages_is_reported(site: Cluster) -> None:
     proxy.wait_for_log("acme/17 exceeds its message rate")
 
 
-def test_proxy_follows_its_site_into_another_cell(site: Cluster) -> None:
+@pytest.mark.parametrize("knows_cell", [True, False])
+def test_proxy_follows_its_site_into_another_cell(site: Cluster, knows_cell: bool) -> None:
     warehouse, vehicle = ProxiedSite(site, ["17"]), MockVehicle(site.sandbox, "17", "2.1.0", 0)
     cell, operator = create_cell(site)
     addresses = ",".join(cell.list_replica_addresses())
-    warehouse.viewer.run_qlease(
-        f"cell add north --replica {addresses} --trust-bundle", cell.trust_bundle_file
-    )
-    proxy = warehouse.start_proxy()
+    add_command = f"cell add north --replica {addresses} --trust-bundle {cell.trust_bundle_file}"
+    if knows_cell:
+        warehouse.viewer.run_qlease(add_command)
+    proxy = warehouse.start_proxy(f"--monitoring-address={MONITORING_ADDRESS}")
     warehouse.admit_vehicles(vehicle)
     operator.submit_change("site move north --to-cell north --prepare")
     switch_gateway(site.gateways[0], cell)
     operator.submit_change("site move north --to-cell north")
     switch_gateway(site.gateways[1], cell)
+    if not knows_cell:
+        proxy.wait_for_log("until --config has its new cell")
+        wait_for_readiness(503, "cannot read revocations")
+        warehouse.viewer.run_qlease(add_command)
+    wait_for_readiness(200, "ready")
     assert_holds(lambda: vehicle.paused_at_s is None, "the move pauses nothing", POSE_LIFETIME_S)
     wait_until(lambda: warehouse.is_trusted(vehicle), "the vehicle is trusted in the cell")
     operator.submit_change("robot revoke acme.17")

@@ -43,7 +43,7 @@ pub async fn follow_registry(
 ) -> anyhow::Error {
     let report_error = |error: anyhow::Error| {
         tracing::warn!("cannot read revocations: {error:#}");
-        lists.send_if_modified(|list| !std::mem::replace(&mut list.is_stale, true));
+        mark_stale(lists);
     };
     loop {
         let (client, config) = match connect_to_cell(arguments).await {
@@ -88,7 +88,7 @@ pub async fn follow_registry(
         let Err(error) = tokio::select! {
             result = follow_robots => result,
             never = follow_site => match never {},
-            error = wait_for_site_move(arguments, &client, lists.subscribe()) => Err(error),
+            error = wait_for_site_move(arguments, &client, lists) => Err(error),
             error = wait_for_config_change(&arguments.config_file, &client, &config) => Err(error),
         };
         report_error(error);
@@ -120,6 +120,11 @@ async fn connect_to_cell(arguments: &Arguments) -> anyhow::Result<(Client, Fleet
     Ok((client, config))
 }
 
+/// Returns whether the list was not stale yet.
+fn mark_stale(lists: &watch::Sender<UntrustedRobots>) -> bool {
+    lists.send_if_modified(|list| !std::mem::replace(&mut list.is_stale, true))
+}
+
 async fn has_open_site(client: &Client, name: &str) -> Result<bool, ClientError> {
     Ok(client.get_site_directory().await?.find_site(name).is_ok())
 }
@@ -128,8 +133,9 @@ async fn has_open_site(client: &Client, name: &str) -> Result<bool, ClientError>
 async fn wait_for_site_move(
     arguments: &Arguments,
     client: &Client,
-    mut lists: watch::Receiver<UntrustedRobots>,
+    sender: &watch::Sender<UntrustedRobots>,
 ) -> anyhow::Error {
+    let mut lists = sender.subscribe();
     let has_no_member = |list: &UntrustedRobots| {
         list.is_complete
             && list.robots.iter().all(|robot| robot.has_left)
@@ -148,10 +154,11 @@ async fn wait_for_site_move(
                             arguments.site
                         );
                     }
-                    _ => tracing::error!(
+                    _ if mark_stale(sender) => tracing::error!(
                         "site {} is retired in this cell; if it has moved, no revocation pauses a vehicle until --config has its new cell",
                         arguments.site
                     ),
+                    _ => {}
                 },
                 Err(_) => {}
             }

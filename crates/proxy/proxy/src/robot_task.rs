@@ -241,7 +241,12 @@ impl Driver {
                 .map_err(LimitCause::Zone),
             MotionMode::Conservative { reason, .. } => Err(LimitCause::Lease(reason)),
         };
-        let lacks_zone = valid_until == Err(LimitCause::Zone(LimitReason::ZoneNotAdmitted));
+        let lacks_zone = matches!(
+            valid_until,
+            Err(LimitCause::Zone(
+                LimitReason::ZoneNotAdmitted | LimitReason::OutsideZones
+            ))
+        );
         robot.set_surroundings_reason(
             now,
             lacks_zone.then_some(SurroundingsReason::ZoneNotAdmitted),
