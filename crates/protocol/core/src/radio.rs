@@ -30,6 +30,7 @@ pub use self::update::{
     decode_lease_object, encode_contact_grants, encode_lease_update,
 };
 use crate::codec::{self, DecodeError};
+use crate::session::AccessPointId;
 use crate::session::compact::{read_list, read_number, write_list, write_number};
 use crate::{
     ChainExtension, DatagramType, Epoch, ReplicaId, RobotId, SiteId, SiteVersion, TimeNonce,
@@ -97,6 +98,8 @@ pub enum Query {
     Time {
         /// The challenge that the certificate must contain.
         nonce: TimeNonce,
+        /// The robot's channel. The gateway spreads the starts on each, which begin with this query.
+        access_point: AccessPointId,
     },
     /// The [`EpochChange`](crate::EpochChange) that closes [`Request::epoch`] (R11).
     EpochChange,

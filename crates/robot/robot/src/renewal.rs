@@ -198,7 +198,14 @@ impl RenewalClient {
         if self.get_time_due_time() <= now {
             let nonce = TimeNonce(self.channel.random.random());
             self.clock.begin_measurement();
-            self.start_transfer(now, Query::Time { nonce });
+            let access_point = self.channel.traffic.get_access_point();
+            self.start_transfer(
+                now,
+                Query::Time {
+                    nonce,
+                    access_point,
+                },
+            );
         }
         if self.schedule.get_next_sync_time() <= now {
             self.begin_sync(now, outbox);
@@ -491,7 +498,7 @@ impl RenewalClient {
                 }
                 return Ok(Some(change));
             }
-            Query::Time { nonce } => {
+            Query::Time { nonce, .. } => {
                 let certificate: TimeCertificate = codec::decode(&object.bytes, OBJECT_SIZE_MAX)?;
                 let latest_time = certificate.verify(self.verifier.get_bundle(), *nonce)?;
                 let bound = UpperBound {

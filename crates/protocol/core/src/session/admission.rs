@@ -20,6 +20,11 @@ impl AccessPointId {
         let digest = Digest::compute("qlease/access-point", &name);
         Self(u16::from_le_bytes(digest.get_prefix()).max(1))
     }
+
+    /// Returns an index below `count`, for a table in which access points may share an entry.
+    pub fn compute_index(self, count: usize) -> usize {
+        usize::from(self.0) % count
+    }
 }
 
 /// The part of a round trip that frames spend in queues, in units of 4 ms.

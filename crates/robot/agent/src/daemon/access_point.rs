@@ -26,28 +26,43 @@ use super::shared_agent::SharedAgent;
 
 /// For this long after roaming, the robot's samples count for its previous access point.
 pub const ACCESS_POINT_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const FIRST_READ_TIMEOUT: Duration = Duration::from_millis(50);
 
 type NetlinkResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 /// The types and payloads of one message's attributes.
 type Attributes = Vec<(u16, Vec<u8>)>;
 
-/// Never returns.
+/// Never returns. The first update follows after one interval.
 pub(super) async fn follow_access_point(agent: &SharedAgent) {
     loop {
-        // A request for the family would otherwise load the kernel's Wi-Fi module.
-        if Path::new("/sys/class/ieee80211").exists() {
-            // A driver may ask its firmware for the station's statistics.
-            match tokio::task::spawn_blocking(read_bssid).await {
-                Ok(Ok(bssid)) => {
-                    let id = bssid.as_deref().map(AccessPointId::from_name);
-                    agent.lock().robot.set_access_point(id.unwrap_or_default());
-                }
-                Ok(Err(error)) => tracing::debug!(%error, "cannot read the BSSID"),
-                Err(error) => tracing::debug!(%error, "cannot read the BSSID"),
-            }
-        }
         tokio::time::sleep(ACCESS_POINT_POLL_INTERVAL).await;
+        if let Some(id) = read_access_point().await {
+            agent.lock().robot.set_access_point(id);
+        }
     }
+}
+
+/// Reads the access point that the robot's first request names, unless the driver is slow.
+pub(super) async fn read_first_access_point() -> AccessPointId {
+    let id = tokio::time::timeout(FIRST_READ_TIMEOUT, read_access_point()).await;
+    id.ok().flatten().unwrap_or_default()
+}
+
+async fn read_access_point() -> Option<AccessPointId> {
+    // A request for the family would otherwise load the kernel's Wi-Fi module.
+    if !Path::new("/sys/class/ieee80211").exists() {
+        return None;
+    }
+    // A driver may ask its firmware for the station's statistics.
+    match tokio::task::spawn_blocking(read_bssid).await {
+        Ok(Ok(bssid)) => {
+            let id = bssid.as_deref().map(AccessPointId::from_name);
+            return Some(id.unwrap_or_default());
+        }
+        Ok(Err(error)) => tracing::debug!(%error, "cannot read the BSSID"),
+        Err(error) => tracing::debug!(%error, "cannot read the BSSID"),
+    }
+    None
 }
 
 fn read_bssid() -> NetlinkResult<Option<Vec<u8>>> {

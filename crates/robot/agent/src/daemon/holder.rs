@@ -89,7 +89,10 @@ impl Holder {
             .download_object(
                 gateway,
                 (site, bundle.epoch),
-                Query::Time { nonce },
+                Query::Time {
+                    nonce,
+                    access_point: Default::default(),
+                },
                 &mut Download::default(),
             )
             .await?;

@@ -107,7 +107,9 @@ async fn run_daemon(
     let resolver = GatewayResolver::new(&config.gateways, address);
     // Starting with all addresses spreads the fleet over them. `drive_robot` adds any late ones.
     let gateways = resolver.resolve_within(REMAINING_LOOKUP_TIMEOUT).await;
-    let robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
+    let access_point = access_point::read_first_access_point().await;
+    let mut robot = create_robot(report.create_robot_config(&config, gateways), &state)?;
+    robot.set_access_point(access_point);
     let (relay, relayed_datagrams) = SocketRelay::new();
     let agent = Arc::new(SharedAgent::new(
         robot,

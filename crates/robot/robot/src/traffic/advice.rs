@@ -27,6 +27,10 @@ impl TrafficControl {
         }
     }
 
+    pub(crate) fn get_access_point(&self) -> AccessPointId {
+        self.access_point
+    }
+
     /// Returns the report of a sync to `gateway`. A sample from another would be outdated at its turn.
     pub(crate) fn take_report(&mut self, gateway: usize) -> RadioReport {
         let queue_delay = self

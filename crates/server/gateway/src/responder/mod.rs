@@ -214,8 +214,11 @@ impl Responder {
         if request.query == Query::Document(DocumentQuery::Directory) {
             return self.serve_directory(now, catalog, &request, reply, outbox);
         }
-        if request.cookie == Cookie::default() && matches!(request.query, Query::Time { .. }) {
-            let delay = (self.status_table.starts.lock()).assign_delay(now, request.request_id);
+        if request.cookie == Cookie::default()
+            && let Query::Time { access_point, .. } = request.query
+        {
+            let starts = &self.status_table.starts;
+            let delay = (starts.lock()).assign_delay(now, access_point, request.request_id);
             let message = CookieReply {
                 start_delay_ms: delay.as_millis() as u16,
                 ..self.create_cookie_reply(now, reply, false)
@@ -364,7 +367,7 @@ impl Responder {
                 }
                 _ => Err(RefusalReason::NotReady),
             },
-            Query::Time { nonce } => {
+            Query::Time { nonce, .. } => {
                 self.time.serve_time(now, catalog, *nonce, reply, outbox)?;
                 Ok(None)
             }

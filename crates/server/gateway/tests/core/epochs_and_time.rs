@@ -13,6 +13,7 @@ use crate::harness::{ALL, Harness, TestRobot};
 fn create_time_query(value: u16) -> Query {
     Query::Time {
         nonce: TimeNonce(u128::from(value).to_le_bytes()),
+        access_point: Default::default(),
     }
 }
 

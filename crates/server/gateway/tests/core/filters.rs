@@ -139,7 +139,13 @@ fn time_request_ends_the_throttling_of_tcp_feeds_after_a_shared_clock_step() {
     assert_eq!(run_tcp_feeds(&mut harness, clock_step, 1000), [true; 7]);
 
     let nonce = TimeNonce([1; 16]);
-    let result = harness.fetch_object(Query::Time { nonce }, Selection::All);
+    let result = harness.fetch_object(
+        Query::Time {
+            nonce,
+            access_point: Default::default(),
+        },
+        Selection::All,
+    );
     assert_eq!(result, Err(RefusalReason::Pending));
     assert_eq!(run_tcp_feeds(&mut harness, clock_step, 6000), [false; 7]);
 }

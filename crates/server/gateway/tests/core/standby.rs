@@ -140,6 +140,7 @@ fn unanswered_time_requests_reach_the_standby_feeds_last() {
     let mut harness = Uplink::open(100).harness;
     let query = Query::Time {
         nonce: TimeNonce(Default::default()),
+        access_point: Default::default(),
     };
     assert!(harness.fetch_object(query, Selection::All).is_err());
     for (duration_ms, expected) in [(0, 0..1), (200, 1..5), (50, 5..7)] {
