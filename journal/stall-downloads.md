@@ -60,6 +60,13 @@ The bold figure is 0.2 s for each robot. A stall without a download on a tenth t
 | Chains with spare values beyond their boundary | They would save only the 12 sites' downloads. |
 | Not counting a pause towards R8 | It keeps a robot trusted whose revocation is overdue. |
 
+## The first lease
+
+Its p99 had risen from 1.3 to 2.3 s. Gateways [paced starts](boot-cost.md#spreading-the-starts) at 20 a second for the whole site, so every robot of a large site was told to wait, and those
+whose first round trip had 15 ms of jitter did. The first request now names the access point, and each has its own pace. With 5,000 robots that start within 8 s, the p99
+fell from 1,400 or 1,500 ms to 500, in nine runs each.
+A restart of 64 robots on one busy access point is paced as before: one of 42 seeds exceeds 0.1% of limited time with either pacer.
+
 ## The renewal p99
 
 The median site's had risen from 111 to 123 ms. On punctual hosts both runs have the same median (71 ms) and the same 99.9th percentile (161), so only the share between them moved.

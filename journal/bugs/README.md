@@ -4,12 +4,11 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (6)
+## Open (5)
 
 - [A revocation during a burst on slow links takes over 3 s](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A longer path with jitter counts as an overload](jittery-long-path-counts-as-overload.md)
-- [One lost notice delays distrust while the other gateway withholds](lost-notice-beside-withholding-gateway.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 
@@ -25,7 +24,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (424)
+## Fixed (425)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -230,6 +229,7 @@ mechanism or the release that had it is gone.
 - [A long round trip counts as an overload, and slows robots](long-round-trip-counts-as-overload.md)
 - [If every replica lacks an audit entry, none is ready and backups fail](lost-audit-entry-blocks-backups.md)
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
+- [A new or resumed contact delays distrust while one gateway withholds notices](lost-notice-beside-withholding-gateway.md)
 - [Two lying proposers delay consecutive heights, and an acknowledgement takes over 3 s](lying-proposer-keeps-its-turn.md)
 - [One malformed ID hides a check's other neighbours from the contact list](malformed-id-hides-other-contacts.md)
 - [`set-map` accepted floors that no pose can be on](map-beyond-range-of-poses.md)

@@ -1,7 +1,7 @@
 //! One faulty gateway costs only a failover. It is the one that robots prefer, and its fault starts
 //! before an incident. Each run also checks P3.
 
-use crate::field_runs::{run_seed, run_seeds};
+use crate::field_runs::{map_seeds, run_seed, run_seeds};
 use crate::harness::Report;
 
 /// Returns the overrides of `incident` in which gateway `index` has `fault` from 4 s.
@@ -50,29 +50,44 @@ fn dead_or_restarted_gateway_delays_no_later_distrust() {
     }
 }
 
+const WITHHOLDING_FAULT: &str = "kind = 'byzantine_gateways', behaviours = ['withhold_notices']";
+
+/// Checks the distrust of 120 revocations, during which one gateway gets `fault`.
+fn check_distrust_beside_fault(fault: &str, seed: u64) -> Report {
+    let overrides = format!(
+        "duration_s = 9
+         sites = [{{ name = 'a', robot_count = 400, zone_count = 5 }}]
+         decisions.bursts = [{{ at_s = 1, duration_s = 7, count = 120 }}]
+         windows = []
+         faults = [
+           {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
+           {{ at_s = 3, gateways = [{{ index = 0 }}], {fault} }},
+         ]"
+    );
+    let report = run_seed("incident", "network = 'warehouse'", &overrides, seed);
+    report.assert_at_most("trust_after_submit_p99_ms", 800.0);
+    report.assert_at_most("conservative_percent", 0.0);
+    report
+}
+
 #[test]
 #[ignore = "takes over 10 s"]
 fn gateway_that_fails_during_an_incident_delays_distrust_by_at_most_800_ms() {
-    let withholding = "kind = 'byzantine_gateways', behaviours = ['withhold_notices']";
     for fault in [
         "kind = 'kill'",
         "kind = 'kill', duration_s = 0.2",
-        withholding,
+        WITHHOLDING_FAULT,
     ] {
-        let overrides = format!(
-            "duration_s = 9
-             sites = [{{ name = 'a', robot_count = 400, zone_count = 5 }}]
-             decisions.bursts = [{{ at_s = 1, duration_s = 7, count = 120 }}]
-             windows = []
-             faults = [
-               {{ at_s = 0, kind = 'byzantine', replicas = [0, 4], behaviours = ['sign_stale_state', 'equivocate'] }},
-               {{ at_s = 3, gateways = [{{ index = 0 }}], {fault} }},
-             ]"
-        );
-        for report in run_seeds("incident", "network = 'warehouse'", &overrides) {
-            report.assert_at_most("trust_after_submit_p99_ms", 800.0);
-            report.assert_at_most("conservative_percent", 0.0);
-        }
+        map_seeds(|seed| check_distrust_beside_fault(fault, seed));
+    }
+}
+
+/// On these seeds, contacts with revoked robots resume while the withholding gateway's proofs are valid.
+#[test]
+#[ignore = "takes over 10 s"]
+fn resumed_contact_beside_a_withholding_gateway_is_distrusted_within_800_ms() {
+    for seed in [5, 10] {
+        check_distrust_beside_fault(WITHHOLDING_FAULT, seed);
     }
 }
 

@@ -84,7 +84,7 @@ pub(super) struct Neighbour {
     pub(super) ended_at: MonotonicTime,
     /// No request leaves before this time, because a notice agrees with the robot's headers.
     pub(super) quiet_until: Option<MonotonicTime>,
-    /// When a notice last left the peer trusted through another gateway.
+    /// When a notice last left the peer trusted through another gateway, or preceded its first proof.
     pub(super) disputed_at: Option<MonotonicTime>,
     pub(super) deferral_count: u8,
     /// When the robot last sent its own proof to its primary gateway.

@@ -136,8 +136,6 @@ impl PeerSet {
         site_version: SiteVersion,
         is_pending: bool,
     ) {
-        // A suspended gateway may still confirm this robot's removal, which ends the requests through it.
-        let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
         let source = &mut self.notice_sources[gateway];
         // A revoked robot gets its own notice in reply to every sync, whatever else was lost.
         if *robot_id != self.identity.robot_id {
@@ -160,19 +158,7 @@ impl PeerSet {
         };
         if *robot_id == self.identity.robot_id {
             let evidence = create_evidence(Some(self.own_grant.held_since));
-            if source.own_removal.is_none()
-                && (source.review_notice(context.now, notice, evidence)
-                    || has_own_notice && site_version > certified_version)
-            {
-                source.own_removal = Some(notice);
-                source.own_removal_time = context.now;
-                if self.is_lease_withdrawn() {
-                    self.needs_renewal = true;
-                    context.view.shorten_certificate(MonotonicTime::ZERO);
-                    context.outbox.push_event(Event::LeaseWithdrawn);
-                }
-            }
-            return;
+            return self.handle_own_notice(context, gateway, notice, evidence);
         }
         let has_table = self
             .grant_table
@@ -206,17 +192,25 @@ impl PeerSet {
                 neighbour.quiet_until.get_or_insert(now + QUIET_DURATION);
             }
             neighbour.request = RequestState::READY;
-            if was_trusted && now < neighbour.proof_deadline {
+            let is_still_trusted = was_trusted && now < neighbour.proof_deadline;
+            // The primary gateway may be delivering the first proof of a contact.
+            let precedes_proof =
+                !was_trusted && !is_confirmation && gateway != context.traffic.get_primary();
+            if is_still_trusted || precedes_proof {
                 let disputed_at = now + BLOCK_DELAY * is_pending.into();
                 neighbour.disputed_at = Some(disputed_at);
-                if is_pending && context.traffic.get_shedding() < Shedding::ExtraSyncs {
-                    self.needs_notice_poll = true;
+                self.dispute_timeout = self.dispute_timeout.min(disputed_at + DISPUTE_DELAY);
+            }
+            if is_still_trusted {
+                // Only a contact's dispute causes a renewal, so another peer's proof must not wait for one.
+                let needs_new_proof = is_pending || !neighbour.needs_proofs();
+                if needs_new_proof && context.traffic.get_shedding() < Shedding::ExtraSyncs {
+                    self.needs_notice_poll |= is_pending;
                     // The short deadline makes a request due. A granted peer's answer lifts it.
                     let deadline = now + CHALLENGE_TIMEOUT + 2 * context.traffic.get_queue_delay();
                     neighbour.proof_deadline = neighbour.proof_deadline.min(deadline);
                     self.dispute_timeout = self.dispute_timeout.min(neighbour.proof_deadline);
                 }
-                self.dispute_timeout = self.dispute_timeout.min(disputed_at + DISPUTE_DELAY);
             } else if was_trusted {
                 let is_incident = self
                     .removal_seen_at
@@ -238,6 +232,30 @@ impl PeerSet {
             }
             neighbour.schedule_syncs(context, &self.cache, &mut self.extra_syncs);
             self.advance_confirmations(context, gateway);
+        }
+    }
+
+    fn handle_own_notice(
+        &mut self,
+        context: &mut PeerContext<'_>,
+        gateway: usize,
+        notice: Notice,
+        evidence: Evidence,
+    ) {
+        // A suspended gateway may still confirm this robot's removal, which ends the requests through it.
+        let has_own_notice = (0..self.notice_sources.len()).any(|index| self.has_own_notice(index));
+        let source = &mut self.notice_sources[gateway];
+        if source.own_removal.is_none()
+            && (source.review_notice(context.now, notice, evidence)
+                || has_own_notice && notice.site_version > evidence.certified_version)
+        {
+            source.own_removal = Some(notice);
+            source.own_removal_time = context.now;
+            if self.is_lease_withdrawn() {
+                self.needs_renewal = true;
+                context.view.shorten_certificate(MonotonicTime::ZERO);
+                context.outbox.push_event(Event::LeaseWithdrawn);
+            }
         }
     }
 

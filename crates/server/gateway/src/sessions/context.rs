@@ -38,9 +38,20 @@ impl Sender {
 pub(crate) struct DeliveryQueue {
     /// The deadlines that this thread has set, each with its session's slot. Some may be outdated.
     pub(super) deadlines: BinaryHeap<Reverse<(MonotonicTime, u32)>>,
-    /// The slots of the robots that have got a single notice, oldest first, with the time of its review.
-    pub(super) notice_reviews: VecDeque<(MonotonicTime, u32, Vec<u32>)>,
+    /// Oldest first.
+    pub(super) notice_reviews: VecDeque<NoticeReview>,
     pub(super) buffer: EncodedItems,
+}
+
+/// One removal's notices, whose holders may yet show that the other gateway has failed.
+#[derive(Debug)]
+pub(super) struct NoticeReview {
+    pub(super) due_at: MonotonicTime,
+    pub(super) remaining_count: u32,
+    pub(super) removal: (RobotId, SiteVersion),
+    pub(super) holder_slots: Vec<u32>,
+    /// The holders that get a notice only after such a failure.
+    pub(super) deferred_slots: Vec<u32>,
 }
 
 /// What a thread passes to each call that can cause a delivery.

@@ -74,6 +74,8 @@ pub(super) enum NoticePushes {
     /// It repeats the notice of the gateway that delivered the proofs, which may have failed.
     Second,
     Twice,
+    /// Another gateway delivered the proofs, and the contact has ended or not begun. They count if it begins.
+    AfterFailure,
     /// The radio is overloaded.
     Never,
 }
@@ -380,10 +382,13 @@ impl Mailbox {
         let has_sent = link.proof_sent_at > MonotonicTime::ZERO;
         let has_ended = has_sent && link.proof_sent_at + SYNC_SPREAD_MAX < self.complete_set_time;
         let is_backup = now < self.backup_until;
-        if !(is_delivered || is_backup && has_proof && has_sent && !has_ended) {
+        if !(is_delivered || is_backup && has_proof) {
             return None;
         }
         Some(match (has_second_gateway && has_sent, is_delivered) {
+            (_, false) if has_second_gateway && (has_ended || !has_sent) => {
+                NoticePushes::AfterFailure
+            }
             _ if has_ended => NoticePushes::First,
             (false, _) => NoticePushes::Twice,
             (true, true) => NoticePushes::First,

@@ -276,7 +276,7 @@ impl SessionTable {
             .map(|Reverse((deadline, _))| *deadline);
         deadline
             .into_iter()
-            .chain(queue.notice_reviews.front().map(|(time, ..)| *time))
+            .chain(queue.notice_reviews.front().map(|review| review.due_at))
             .chain(self.recovery.poll_timeout(catalog))
             .min()
     }

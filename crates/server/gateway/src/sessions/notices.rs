@@ -6,6 +6,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use super::context::NoticeReview;
 use super::directory::SessionDirectory;
 use super::mailbox::NoticePushes;
 use super::{DeliveryContext, Sender, SessionTable};
@@ -64,6 +65,7 @@ impl SessionTable {
             let grant_index = session.grant_index;
             drop(session);
             let has_second_gateway = has_second_gateway(directory, context, &holder_slots);
+            let mut deferred_slots = Vec::new();
             for &slot in &holder_slots {
                 let Some(mut holder) = directory.lock_slot(slot) else {
                     continue;
@@ -74,6 +76,10 @@ impl SessionTable {
                         .mailbox
                         .retract_proof(now, grant_index, has_second_gateway)
                 {
+                    if pushes == NoticePushes::AfterFailure {
+                        deferred_slots.push(slot);
+                        continue;
+                    }
                     let pushes = match holder
                         .admission
                         .defers_notices(pushes != NoticePushes::Second)
@@ -86,11 +92,13 @@ impl SessionTable {
                 holder.queue_deadline(context.queue);
             }
             if has_second_gateway {
-                context.queue.notice_reviews.push_back((
-                    now + REVIEW_DELAY,
-                    REVIEW_COUNT,
+                context.queue.notice_reviews.push_back(NoticeReview {
+                    due_at: now + REVIEW_DELAY,
+                    remaining_count: REVIEW_COUNT,
+                    removal: (robot.clone(), *version),
                     holder_slots,
-                ));
+                    deferred_slots,
+                });
             }
         }
     }
@@ -99,23 +107,25 @@ impl SessionTable {
 /// Repeats the notices whose holders have since shown that the other gateway has failed.
 pub(super) fn review_notices(directory: &SessionDirectory, context: &mut DeliveryContext) {
     let now = context.now;
-    while let Some((_, remaining_count, holder_slots)) = context
-        .queue
-        .notice_reviews
-        .pop_front_if(|(time, ..)| *time <= now)
-    {
-        if !has_second_gateway(directory, context, &holder_slots) {
-            for mut holder in holder_slots
-                .iter()
-                .filter_map(|&slot| directory.lock_slot(slot))
-            {
+    let is_due = |review: &mut NoticeReview| review.due_at <= now;
+    while let Some(mut review) = context.queue.notice_reviews.pop_front_if(is_due) {
+        if !has_second_gateway(directory, context, &review.holder_slots) {
+            let (robot, version) = &review.removal;
+            for &slot in &review.holder_slots {
+                let Some(mut holder) = directory.lock_slot(slot) else {
+                    continue;
+                };
                 if !holder.admission.defers_notices(true) {
+                    if review.deferred_slots.contains(&slot) {
+                        (holder.mailbox).push_notice(now, robot, *version, NoticePushes::First);
+                    }
                     holder.mailbox.repeat_notices(now);
                 }
                 holder.queue_deadline(context.queue);
             }
-        } else if remaining_count > 1 {
-            let review = (now + REVIEW_DELAY, remaining_count - 1, holder_slots);
+        } else if review.remaining_count > 1 {
+            review.remaining_count -= 1;
+            review.due_at = now + REVIEW_DELAY;
             context.queue.notice_reviews.push_back(review);
         }
     }
