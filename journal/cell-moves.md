@@ -60,7 +60,7 @@ Writing that paragraph found three more cases, each of which has a test now:
   It gets a further revocation, and the command names it.
 - A cell that only another cell had registered could be missing from the configuration.
 
-The formal model found a fourth. Cells are read at different times, so a robot that moves to a third cell and back can appear as `incoming` in both, without an owner.
+The formal model in `spec/src/reconciliation.rs` found a fourth. Cells are read at different times, so a robot that moves to a third cell and back can appear as `incoming` in both, without an owner.
 The client now reads until two consecutive readings agree.
 
 **What no program can do.** Both proofs compare two histories with the same backup.

@@ -49,6 +49,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Two tests of epoch changes | No wait | 400 ms for unanswered requests | Gateways now ask for closings that they missed. |
 | The dense failover | An expected failure, on several seeds | A passing test, on one | It passed on 20. |
 | The bridge's restart of its child process | A test | None | The proxy has no child process. |
+| A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | They can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
+| A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | The test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
 
 ## Restored
 
