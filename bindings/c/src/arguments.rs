@@ -7,6 +7,8 @@ use std::str::FromStr;
 
 use crate::status::{QleaseStatus, record_error};
 
+const SHORT_TEXT_SIZE_MAX: usize = 64;
+
 #[inline]
 pub(crate) fn require_pointer<T>(pointer: Option<T>, name: &str) -> Result<T, QleaseStatus> {
     pointer.ok_or_else(|| reject_argument(name, "pointer is null"))
@@ -25,6 +27,20 @@ pub(crate) unsafe fn read_text<'a>(
     name: &str,
 ) -> Result<&'a str, QleaseStatus> {
     require_pointer(NonNull::new(pointer.cast_mut()), name)?;
+    // Names are short and ASCII, and the general functions below are seldom in the CPU's caches.
+    for size in 0..=SHORT_TEXT_SIZE_MAX {
+        // SAFETY: by the crate's contract, and because no earlier byte was NUL.
+        match unsafe { pointer.add(size).read() } as u8 {
+            0 => {
+                // SAFETY: these bytes were read above, and are ASCII.
+                return Ok(unsafe {
+                    str::from_utf8_unchecked(std::slice::from_raw_parts(pointer.cast(), size))
+                });
+            }
+            0x80.. => break,
+            _ => {}
+        }
+    }
     // SAFETY: the pointer is not null, so the crate's contract makes it a NUL-terminated string.
     unsafe { CStr::from_ptr(pointer) }
         .to_str()

@@ -21,7 +21,10 @@ pub const QLEASE_AUTHENTICATOR_SIZE: usize = 24;
 const _: () = assert!(QLEASE_AUTHENTICATOR_SIZE == MessageAuthenticator::SIZE);
 
 /// A client of one agent. It owns two threads, and reconnects after a restart of the agent.
-pub struct QleaseClient(pub(crate) AgentClient);
+pub struct QleaseClient(
+    pub(crate) AgentClient,
+    pub(crate) std::sync::Mutex<crate::detections::DetectionBuffers>,
+);
 
 /// How fast the robot may move.
 #[repr(C)]
@@ -77,7 +80,10 @@ pub unsafe extern "C" fn qlease_connect_client(
         let client = require_pointer(client, "client")?.write(None);
         // SAFETY: the crate's contract.
         let socket_path = unsafe { read_text(socket_path, "socket_path") }?;
-        *client = Some(Box::new(QleaseClient(AgentClient::connect(socket_path)?)));
+        *client = Some(Box::new(QleaseClient(
+            AgentClient::connect(socket_path)?,
+            Default::default(),
+        )));
         Ok(())
     })
 }

@@ -1,8 +1,10 @@
 //! The planner's check of anonymous detections.
 
 use std::ffi::c_char;
-use std::mem::MaybeUninit;
+use std::mem::{MaybeUninit, take};
+use std::sync::PoisonError;
 
+use qlease_agent::protocol::Match;
 use qlease_agent::{Detection, ObjectClass, OwnPose};
 use qlease_core::MonotonicTime;
 
@@ -82,6 +84,14 @@ pub struct QleaseMatch {
     pub robot_id: [c_char; QLEASE_ROBOT_ID_CAPACITY],
 }
 
+/// The memory that a client's checks reuse. With cold caches, the allocator costs more than the matching.
+#[derive(Debug, Default)]
+pub(crate) struct DetectionBuffers {
+    pose: OwnPose,
+    detections: Vec<Detection>,
+    matches: Vec<Match>,
+}
+
 /// Stores in `*surroundings` how fast the robot may move beside the `detections` of the scan that was
 /// taken from `pose`. If `zone` is null, the site's map gives the zones. It never waits for
 /// the agent, which sends `pose` to nearby robots.
@@ -110,18 +120,26 @@ pub unsafe extern "C" fn qlease_check_detections(
         let pose = require_pointer(pose, "pose")?;
         let time = MonotonicTime(pose.time_us);
         // SAFETY: the crate's contract.
-        let (zone, pose, detections) = unsafe {
+        let (zone, map, detections) = unsafe {
             (
                 (!zone.is_null())
                     .then(|| read_text(zone, "zone"))
                     .transpose()?,
-                convert_pose(pose)?,
+                read_text(pose.map, "pose.map")?,
                 read_array(detections, detection_count, "detections")?,
             )
         };
-        let client = &require_pointer(client, "client")?.0;
-        let result =
-            client.check_detections(&pose, &convert_detections(detections)?, time, zone)?;
+        let QleaseClient(client, buffers) = require_pointer(client, "client")?;
+        let buffers = &mut *buffers.lock().unwrap_or_else(PoisonError::into_inner);
+        convert_pose(pose, map, &mut buffers.pose);
+        convert_detections(detections, &mut buffers.detections)?;
+        let result = client.check_detections_with_buffer(
+            &buffers.pose,
+            &buffers.detections,
+            time,
+            zone,
+            take(&mut buffers.matches),
+        )?;
         for (index, entry) in result.matches.iter().enumerate() {
             write_match(
                 index,
@@ -144,6 +162,7 @@ pub unsafe extern "C" fn qlease_check_detections(
                 .count(),
             reason: result.reason.map_or(c"", get_limit_reason_name).as_ptr(),
         };
+        buffers.matches = result.matches;
         Ok(())
     });
     if status != QleaseStatus::Ok {
@@ -162,10 +181,10 @@ pub unsafe extern "C" fn qlease_check_detections(
     report_failure(client, status)
 }
 
-unsafe fn convert_pose(pose: &QleasePose) -> Result<OwnPose, QleaseStatus> {
-    Ok(OwnPose {
-        // SAFETY: the crate's contract.
-        map: unsafe { read_text(pose.map, "pose.map") }?.into(),
+fn convert_pose(pose: &QleasePose, map: &str, converted: &mut OwnPose) {
+    map.clone_into(&mut converted.map);
+    *converted = OwnPose {
+        map: take(&mut converted.map),
         x: pose.x,
         y: pose.y,
         yaw: pose.yaw,
@@ -174,10 +193,13 @@ unsafe fn convert_pose(pose: &QleasePose) -> Result<OwnPose, QleaseStatus> {
         sigma_m: pose.sigma_m,
         yaw_sigma_rad: pose.yaw_sigma_rad,
         velocity_sigma_m_s: pose.velocity_sigma_m_s,
-    })
+    };
 }
 
-fn convert_detections(detections: &[QleaseDetection]) -> Result<Vec<Detection>, QleaseStatus> {
+fn convert_detections(
+    detections: &[QleaseDetection],
+    converted: &mut Vec<Detection>,
+) -> Result<(), QleaseStatus> {
     if detections.len() > QLEASE_DETECTION_COUNT_MAX {
         let cause = format_args!(
             "{} exceeds the limit of {QLEASE_DETECTION_COUNT_MAX}",
@@ -185,7 +207,7 @@ fn convert_detections(detections: &[QleaseDetection]) -> Result<Vec<Detection>, 
         );
         return Err(reject_argument("detection_count", cause));
     }
-    let mut converted = Vec::with_capacity(detections.len());
+    converted.clear();
     for &QleaseDetection {
         x,
         y,
@@ -212,5 +234,5 @@ fn convert_detections(detections: &[QleaseDetection]) -> Result<Vec<Detection>, 
             class,
         });
     }
-    Ok(converted)
+    Ok(())
 }

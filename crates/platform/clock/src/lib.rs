@@ -37,10 +37,12 @@ pub fn read_wall_time() -> WallTime {
 /// Returns how far time daemons have slewed `CLOCK_BOOTTIME` since boot; negative if it lost time.
 ///
 /// `CLOCK_MONOTONIC` is slewed equally and `CLOCK_MONOTONIC_RAW` is not, and both stop in suspend.
+#[inline(always)]
 pub fn read_slew_offset_us() -> i64 {
     read_slew_offset_us_with(read_micros)
 }
 
+#[inline(always)]
 fn read_slew_offset_us_with(mut read_clock: impl FnMut(ClockId) -> u64) -> i64 {
     let mut offset_us = i64::MIN;
     for _ in 0..SLEW_READ_COUNT_MAX {

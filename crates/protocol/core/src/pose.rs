@@ -126,6 +126,7 @@ pub struct Pose {
 
 impl Pose {
     /// Encodes `values`. Vectors are rounded to the nearest unit, and bounds are rounded up.
+    #[inline(always)]
     pub fn encode(values: &PoseValues) -> Result<Self, RangeError> {
         let encode_coordinate = |parameter, value| {
             let value = check_range(parameter, value, -COORDINATE_MAX_M, COORDINATE_MAX_M)?;

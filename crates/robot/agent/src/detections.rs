@@ -2,10 +2,13 @@
 //! share it.
 //!
 //! Matching only selects whose verdict a detection gets, so the revocation bound (P3) carries over.
+//!
+//! A planner calls with cold caches, where each distant function costs about 0.4 µs. So the whole path is
+//! inlined (`journal/cold-detection-call.md`).
 
 use std::sync::Arc;
 
-use qlease_core::pose::PeerPose;
+use qlease_core::pose::{MapTag, PeerPose};
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap, SiteMapError, ZoneLocator};
 use qlease_core::{Digest, MonotonicTime, RobotId, ZoneSet, codec};
 use qlease_detection::{Detection, DetectionSettings, Matcher, OwnPose, SCAN_AGE_MAX, Scan};
@@ -98,22 +101,38 @@ impl<'de> Deserialize<'de> for IndexedMap {
 }
 
 /// The arguments of one check. They serialize as [`Request::CheckDetections`](crate::protocol::Request).
-#[derive(Serialize)]
+#[derive(Clone, Copy, Serialize)]
 #[serde(tag = "method", rename = "check_detections")]
 pub(crate) struct ScanRequest<'a> {
     pub(crate) time_us: MonotonicTime,
     pub(crate) zone: Option<&'a str>,
     pub(crate) pose: &'a OwnPose,
     pub(crate) detections: &'a [Detection],
+    #[serde(skip)]
+    pub(crate) hashes: KnownHashes,
+}
+
+/// The hashes of a request's names, if the caller has them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct KnownHashes {
+    pub(crate) map: Option<MapTag>,
+    pub(crate) zone: Option<Digest>,
 }
 
 impl<'a> ScanRequest<'a> {
+    #[inline(always)]
     pub(crate) fn validate(&self, settings: &DetectionSettings) -> Result<Scan<'a>, RequestError> {
         self.zone
             .map(|zone| validate_arguments(zone, 0))
             .transpose()?;
-        Scan::new(self.time_us, self.pose, self.detections, settings)
-            .map_err(|error| RequestError::new(ErrorCode::InvalidRequest, error))
+        Scan::with_map_tag(
+            self.time_us,
+            self.pose,
+            self.hashes.map,
+            self.detections,
+            settings,
+        )
+        .map_err(|error| RequestError::new(ErrorCode::InvalidRequest, error))
     }
 }
 
@@ -127,8 +146,32 @@ pub fn match_detections<'a, Peer>(
     peers: impl Iterator<Item = ((&'a RobotId, Peer), PeerPose)>,
     check_peer: impl Fn(&RobotId, Peer, &Detection) -> Result<MonotonicTime, NeighbourReason>,
 ) -> Vec<Match> {
+    let mut matches = Vec::new();
+    append_matches(
+        &mut matches,
+        matcher,
+        now,
+        scan,
+        settings,
+        peers,
+        check_peer,
+    );
+    matches
+}
+
+/// Does [`match_detections`] into the empty `matches`.
+#[inline(always)]
+fn append_matches<'a, Peer>(
+    matches: &mut Vec<Match>,
+    matcher: &mut Matcher,
+    now: MonotonicTime,
+    scan: &Scan,
+    settings: &DetectionSettings,
+    peers: impl Iterator<Item = ((&'a RobotId, Peer), PeerPose)>,
+    check_peer: impl Fn(&RobotId, Peer, &Detection) -> Result<MonotonicTime, NeighbourReason>,
+) {
     let is_current = scan.is_current(now);
-    let mut matches = Vec::from_iter(scan.get_detections().iter().map(|detection| {
+    matches.extend(scan.get_detections().iter().map(|detection| {
         let (is_robot, is_near) = (detection.class.is_robot(), scan.is_near(detection));
         let reason = match (is_robot, is_current, is_near) {
             (false, ..) => NeighbourReason::NotARobot,
@@ -166,11 +209,11 @@ pub fn match_detections<'a, Peer>(
             },
         );
     }
-    matches
 }
 
 impl CheckContext<'_> {
     /// Finds the zones that `request` names or touches, or else why it has none.
+    #[inline(always)]
     pub(crate) fn find_scan_zones(
         &self,
         state: &DetectionState,
@@ -183,13 +226,14 @@ impl CheckContext<'_> {
                 locate_zones(&map.locator, request.pose, scan.get_position_bound_m())
             }));
         };
-        let zone = self.zones.find_zone(name)?;
+        let zone = self.zones.find_hashed_zone(name, request.hashes.zone)?;
         Ok(zone
             .map(|zone| ZoneSet::from_iter([zone]))
             .ok_or(LimitReason::ZoneNamesUnavailable))
     }
 
     /// Returns the end of the trust in `peer` in all of `zones`.
+    #[inline(always)]
     fn check_peer_in_zones(
         &self,
         peer: &PeerState,
@@ -200,13 +244,15 @@ impl CheckContext<'_> {
         })
     }
 
-    /// Evaluates `request`, from which `scan` was validated.
+    /// Evaluates `request`, from which `scan` was validated. The result reuses the memory of `matches`.
+    #[inline(always)]
     pub(crate) fn check_detections<'a>(
         &self,
         matcher: &mut Matcher,
         state: &DetectionState,
         (request, scan): (&ScanRequest, &Scan),
         peers: impl Iterator<Item = (&'a RobotId, &'a PeerState)>,
+        mut matches: Vec<Match>,
     ) -> Result<DetectionResult, RequestError> {
         let zones = self.find_scan_zones(state, request, scan)?;
         let own_deadline = zones.as_ref().ok().and_then(|zones| {
@@ -232,8 +278,16 @@ impl CheckContext<'_> {
             proxied_ids.extend(peer.proxied.then_some(robot_id));
             Some(((robot_id, peer), peer.pose?))
         });
-        let mut matches =
-            match_detections(matcher, self.now, scan, &state.settings, peers, check_peer);
+        matches.clear();
+        append_matches(
+            &mut matches,
+            matcher,
+            self.now,
+            scan,
+            &state.settings,
+            peers,
+            check_peer,
+        );
         for entry in matches.iter_mut().filter(|entry| entry.reason.is_none()) {
             entry.proxied = (entry.robot_id.as_ref()).is_some_and(|id| proxied_ids.contains(&id));
         }

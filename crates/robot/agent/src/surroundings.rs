@@ -114,10 +114,20 @@ impl ZoneState {
 
     /// Returns `None` if `name` may be among zones whose names the agent is still fetching.
     pub(crate) fn find_zone(&self, name: &str) -> Result<Option<ZoneId>, RequestError> {
+        self.find_hashed_zone(name, None)
+    }
+
+    /// Does [`Self::find_zone`], but does not hash `name` if the caller has its `name_hash`.
+    #[inline(always)]
+    pub(crate) fn find_hashed_zone(
+        &self,
+        name: &str,
+        name_hash: Option<Digest>,
+    ) -> Result<Option<ZoneId>, RequestError> {
         let Some(name_hashes) = &self.name_hashes else {
             return Ok(None);
         };
-        let name_hash = compute_zone_name_hash(name);
+        let name_hash = name_hash.unwrap_or_else(|| compute_zone_name_hash(name));
         let is_unnamed = |zone: &ZoneId| usize::from(zone.0) >= name_hashes.len();
         let mut entries = (name_hashes.iter().zip((0..).map(ZoneId))).chain(
             self.former_name_hashes
@@ -204,7 +214,7 @@ impl CheckContext<'_> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn check_peer(
         &self,
         peer: Option<&PeerState>,
@@ -221,6 +231,7 @@ impl CheckContext<'_> {
 }
 
 /// Checks the sizes of a request with `robot_count` neighbours and approaching robots.
+#[inline(always)]
 pub(crate) fn validate_arguments(zone: &str, robot_count: usize) -> Result<(), RequestError> {
     if !(1..=ZONE_NAME_SIZE_MAX).contains(&zone.len()) {
         return Err(reject_request(format!(

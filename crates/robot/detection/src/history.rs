@@ -45,6 +45,7 @@ pub(crate) struct PlacedScan {
 
 impl PlacedScan {
     /// Replaces the content by `scan`, which is not earlier than `previous`.
+    #[inline(always)]
     pub(crate) fn assign_scan(&mut self, scan: &Scan, previous: Option<&Odometry>) {
         let values = &scan.values;
         let mut odometry = Odometry {
@@ -80,6 +81,7 @@ impl PlacedScan {
     }
 
     /// Returns whether the velocities since `earlier` and the declared errors explain the change of position.
+    #[inline(always)]
     pub(crate) fn is_continuous_with(&self, earlier: &Self) -> bool {
         let drift_sigma_m = self.odometry.sigma_sum_m - earlier.odometry.sigma_sum_m;
         let variance = self.map_variance + earlier.map_variance + drift_sigma_m * drift_sigma_m;

@@ -26,8 +26,11 @@ pub struct Matcher {
     /// Oldest first.
     history: VecDeque<PlacedScan>,
     current: PlacedScan,
-    /// In the order of the last call's peers.
+    /// The pose of each track in use and its index in `tracks`, in the order of the last call's peers. A
+    /// track is large, so it is neither searched nor moved.
+    track_entries: Vec<(PeerPose, usize)>,
     tracks: Vec<Track>,
+    unused_track_indexes: Vec<usize>,
     errors: Option<PositionErrors>,
 }
 
@@ -67,6 +70,7 @@ impl Matcher {
     /// that detection. Only peers with false poses can share one.
     ///
     /// A scan that is older than a retained one is matched against poses alone.
+    #[inline(always)]
     pub fn match_scan<Peer>(
         &mut self,
         scan: &Scan,
@@ -74,10 +78,14 @@ impl Matcher {
         peers: impl Iterator<Item = (Peer, PeerPose)>,
         mut handle_match: impl FnMut(Peer, usize),
     ) {
+        // These cache misses overlap, and those of the loop below would not.
+        for (_, track_index) in &self.track_entries {
+            self.tracks[*track_index].prefetch_fields();
+        }
         let context = Some((scan.values.map, separation_m));
         if core::mem::replace(&mut self.context, context) != context {
             self.history.clear();
-            self.tracks.clear();
+            self.release_tracks(0);
         }
         let previous = self.history.back().map(|previous| previous.odometry);
         let is_ordered = previous.is_none_or(|previous| previous.time <= scan.time);
@@ -93,8 +101,8 @@ impl Matcher {
 
         let mut track_count = 0;
         for (peer, pose) in peers.filter(|(_, pose)| pose.pose.decode().map == scan.values.map) {
-            self.move_track_to(track_count, pose, separation_m);
-            let track = &mut self.tracks[track_count];
+            let track_index = self.move_entry_to(track_count, pose, separation_m);
+            let track = &mut self.tracks[track_index];
             track_count += 1;
             let mut search = match is_ordered {
                 true => track.find_point(&self.current, separation_m),
@@ -117,7 +125,7 @@ impl Matcher {
             }
             handle_match(peer, point.index);
         }
-        self.tracks.truncate(track_count);
+        self.release_tracks(track_count);
 
         if is_retained {
             let is_expired =
@@ -138,23 +146,37 @@ impl Matcher {
         self.errors.unwrap_or_default()
     }
 
-    /// Finds the track of `pose` from `index` on, or creates it, and moves it to `index`.
-    fn move_track_to(&mut self, index: usize, pose: PeerPose, separation_m: f64) {
-        let offset = self.tracks[index..]
-            .iter()
-            .position(|track| track.pose == pose);
-        let found_index = offset.map_or(self.tracks.len(), |offset| index + offset);
+    /// Finds the entry of `pose` from `index` on, or creates it, and moves it to `index`. Returns the index
+    /// of its track.
+    #[inline(always)]
+    fn move_entry_to(&mut self, index: usize, pose: PeerPose, separation_m: f64) -> usize {
+        let offset = (self.track_entries[index..].iter())
+            .position(|(other, _)| other.earliest_time == pose.earliest_time && *other == pose);
+        let found_index = offset.map_or(self.track_entries.len(), |offset| index + offset);
         if offset.is_none() {
-            let track = Track::new(pose);
-            self.measure_error(&track, separation_m);
-            self.tracks.push(track);
+            let track_index = self.unused_track_indexes.pop().unwrap_or_else(|| {
+                self.tracks.push(Track::new(pose));
+                self.tracks.len() - 1
+            });
+            self.tracks[track_index].reset(pose);
+            self.measure_error(track_index, separation_m);
+            self.track_entries.push((pose, track_index));
         }
-        if index != found_index {
-            self.tracks.swap(index, found_index);
-        }
+        self.track_entries.swap(index, found_index);
+        self.track_entries[index].1
     }
 
-    fn measure_error(&mut self, track: &Track, separation_m: f64) {
+    /// Ends the use of all tracks but those of the first `entry_count` entries.
+    #[inline(always)]
+    fn release_tracks(&mut self, entry_count: usize) {
+        let entries = self.track_entries[entry_count..].iter();
+        self.unused_track_indexes
+            .extend(entries.map(|(_, track_index)| track_index));
+        self.track_entries.truncate(entry_count);
+    }
+
+    fn measure_error(&mut self, track_index: usize, separation_m: f64) {
+        let track = &self.tracks[track_index];
         let Some(errors) = &mut self.errors else {
             return;
         };

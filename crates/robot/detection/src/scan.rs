@@ -117,6 +117,18 @@ impl<'a> Scan<'a> {
         detections: &'a [Detection],
         settings: &DetectionSettings,
     ) -> Result<Self, ScanError> {
+        Self::with_map_tag(time, pose, None, detections, settings)
+    }
+
+    /// Does [`Self::new`], but does not hash `pose.map` if the caller has its `map_tag`.
+    #[inline(always)]
+    pub fn with_map_tag(
+        time: MonotonicTime,
+        pose: &OwnPose,
+        map_tag: Option<MapTag>,
+        detections: &'a [Detection],
+        settings: &DetectionSettings,
+    ) -> Result<Self, ScanError> {
         if !(1..=MAP_ID_SIZE_MAX).contains(&pose.map.len()) {
             return Err(ScanError::MapId(pose.map.len()));
         }
@@ -132,7 +144,7 @@ impl<'a> Scan<'a> {
                 .map_err(|cause| ScanError::Detection { index, cause })?;
         }
         let values = PoseValues {
-            map: MapTag::compute(&pose.map),
+            map: map_tag.unwrap_or_else(|| MapTag::compute(&pose.map)),
             position_m: [pose.x, pose.y],
             velocity_m_s: [pose.vx, pose.vy],
             position_sigma_m: check_sigma("sigma_m", pose.sigma_m)?.max(SIGMA_MIN_M),

@@ -16,10 +16,11 @@ const MATCH_COUNT_MAX: usize = 4;
 pub(crate) struct Track {
     pub(crate) pose: PeerPose,
     pub(crate) values: PoseValues,
-    /// The latest matches, oldest first.
-    matches: [(Odometry, Point); MATCH_COUNT_MAX],
+    /// The number of all matches so far.
     match_count: usize,
     is_replayed: bool,
+    /// A ring buffer of the latest ones.
+    matches: [(Odometry, Point); MATCH_COUNT_MAX],
 }
 
 /// What a scan shows of a peer.
@@ -56,6 +57,26 @@ impl Track {
             match_count: 0,
             is_replayed: false,
         }
+    }
+
+    /// Makes the track equal to a new one of `pose`.
+    pub(crate) fn reset(&mut self, pose: PeerPose) {
+        (self.pose, self.values) = (pose, pose.pose.decode());
+        (self.match_count, self.is_replayed) = (0, false);
+    }
+
+    /// Reads the cache lines that the next search and match use.
+    #[inline]
+    pub(crate) fn prefetch_fields(&self) {
+        let (odometry, point) = &self.matches[self.match_count % MATCH_COUNT_MAX];
+        core::hint::black_box((
+            self.pose.latest_time,
+            self.values.position_m[0],
+            self.values.acceleration_max_m_s2,
+            odometry.time,
+            odometry.position.0,
+            point.index,
+        ));
     }
 
     /// Returns the point of `scan` that is provably within `separation_m` of the peer.
@@ -118,11 +139,7 @@ impl Track {
 
     /// Adds a result of [`Self::find_point`] that is later than all others.
     pub(crate) fn add_match(&mut self, odometry: Odometry, point: Point) {
-        if self.match_count == MATCH_COUNT_MAX {
-            self.matches.copy_within(1.., 0);
-            self.match_count -= 1;
-        }
-        self.matches[self.match_count] = (odometry, point);
+        self.matches[self.match_count % MATCH_COUNT_MAX] = (odometry, point);
         self.match_count += 1;
     }
 
@@ -171,10 +188,13 @@ impl Track {
 
     /// Extrapolates the last match with the pose's velocity, and with that of the matches.
     fn predict_from_matches(&self, now: &Odometry) -> [Option<Prediction>; 2] {
-        let Some((last, last_point)) = self.matches[..self.match_count].last() else {
+        let Some(last_index) = self.match_count.checked_sub(1) else {
             return [None; 2];
         };
-        let (values, (first, first_point)) = (&self.values, &self.matches[0]);
+        let first_index = self.match_count.saturating_sub(MATCH_COUNT_MAX);
+        let [(first, first_point), (last, last_point)] =
+            [first_index, last_index].map(|index| &self.matches[index % MATCH_COUNT_MAX]);
+        let values = &self.values;
         let elapsed_s = compute_seconds_between(last.time, now.time);
         let (drift_m, drift_sigma_m) = (
             now.error_sum_m - last.error_sum_m,

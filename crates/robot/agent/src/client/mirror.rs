@@ -9,7 +9,7 @@ use qlease_detection::{Matcher, Scan};
 use qlease_robot::{DistrustReason, Verdict};
 
 use super::sensed_robots::SensedRobots;
-use crate::detections::{DetectionResult, DetectionState, ScanRequest};
+use crate::detections::{DetectionResult, DetectionState, Match, ScanRequest};
 use crate::protocol::{
     Greeting, Mode, Motion, MotionReason, PeerState, RequestError, Surroundings, Update, ZoneState,
 };
@@ -45,7 +45,7 @@ impl Mirror {
     }
 
     /// Returns how much earlier every deadline is than the agent last stated (R4).
-    #[inline]
+    #[inline(always)]
     fn read_slew_loss(&self) -> Duration {
         match self.slew_offset_us - read_slew_offset_us() {
             loss_us @ SLEW_LOSS_US_MIN.. => Duration::from_micros(loss_us.unsigned_abs()),
@@ -98,16 +98,27 @@ impl Mirror {
         Ok(result)
     }
 
+    #[inline(always)]
     pub(super) fn check_detections(
         &self,
         matcher: &mut Matcher,
         arguments: (&ScanRequest, &Scan),
+        matches: Vec<Match>,
     ) -> Result<DetectionResult, RequestError> {
+        // These cache misses overlap, and those during the matching would not.
+        for peer in self.peers.values() {
+            std::hint::black_box((
+                peer.zones.first().copied(),
+                peer.pose.map(|pose| pose.latest_time),
+                peer.proxied,
+            ));
+        }
         let loss = self.read_slew_loss();
         let context = self.create_context(read_monotonic_time() + loss);
         // Slew also falsifies the ages of poses.
         let peers = self.peers.iter().filter(|_| loss.is_zero());
-        let mut result = context.check_detections(matcher, &self.detections, arguments, peers)?;
+        let mut result =
+            context.check_detections(matcher, &self.detections, arguments, peers, matches)?;
         result.valid_until_us = result.valid_until_us - loss;
         Ok(result)
     }

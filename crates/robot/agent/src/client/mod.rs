@@ -7,6 +7,7 @@
 mod connection;
 mod entry;
 mod mirror;
+mod name_cache;
 mod scan_buffer;
 mod sensed_robots;
 mod session;
@@ -31,7 +32,7 @@ pub use self::entry::EntryChallenge;
 use self::sensed_robots::SensedRobots;
 use self::session::{ApplicationSession, EndedContacts};
 use self::subscription::Subscription;
-use crate::detections::{DetectionResult, ScanRequest};
+use crate::detections::{DetectionResult, Match, ScanRequest};
 use crate::protocol::{
     ErrorCode, Motion, Request, RequestError, Response, Status, Surroundings, check_payload_size,
 };
@@ -80,13 +81,27 @@ impl AgentClient {
         time: MonotonicTime,
         zone: Option<&str>,
     ) -> Result<DetectionResult, ClientError> {
+        self.check_detections_with_buffer(pose, detections, time, zone, Vec::new())
+    }
+
+    /// Does [`Self::check_detections`] without allocating, if `matches` are those of an earlier result.
+    #[inline(always)]
+    pub fn check_detections_with_buffer(
+        &self,
+        pose: &OwnPose,
+        detections: &[Detection],
+        time: MonotonicTime,
+        zone: Option<&str>,
+        matches: Vec<Match>,
+    ) -> Result<DetectionResult, ClientError> {
         let request = ScanRequest {
             time_us: time,
             zone,
             pose,
             detections,
+            hashes: Default::default(),
         };
-        Ok(self.subscription.check_detections(&request)?)
+        Ok(self.subscription.check_detections(&request, matches)?)
     }
 
     /// Returns how fast the robot may move in the zone called `zone` beside `neighbours`, where

@@ -37,12 +37,18 @@ struct StoredScan {
 
 impl ScanBuffer {
     /// Replaces the scan by the valid `request`. Returns whether the sending thread must be unparked.
+    #[inline(always)]
     pub(super) fn store_scan(&self, request: &ScanRequest) -> bool {
         // The other thread holds the lock only for a swap, and a later scan replaces a lost one.
         if let Ok(mut scan) = self.scan.try_lock() {
             (scan.is_new, scan.time) = (true, request.time_us);
             request.zone.unwrap_or_default().clone_into(&mut scan.zone);
-            scan.pose.clone_from(request.pose);
+            let mut map = std::mem::take(&mut scan.pose.map);
+            map.clone_from(&request.pose.map);
+            scan.pose = OwnPose {
+                map,
+                ..*request.pose
+            };
             request.detections.clone_into(&mut scan.detections);
         }
         !self.is_polled.swap(true, Ordering::SeqCst)
@@ -69,6 +75,7 @@ impl ScanBuffer {
                     zone: Some(scan.zone.as_str()).filter(|zone| !zone.is_empty()),
                     pose: &scan.pose,
                     detections: &scan.detections,
+                    hashes: Default::default(),
                 });
             } else if empty_poll_count >= EMPTY_POLL_COUNT_MAX {
                 thread::park();

@@ -12,11 +12,12 @@ use qlease_detection::Matcher;
 
 use super::connection::create_deadline;
 use super::mirror::Mirror;
+use super::name_cache::NameCache;
 use super::scan_buffer::ScanBuffer;
 use super::sensed_robots::{SensedRobotSender, SensedRobots};
 use super::session::ApplicationSession;
 use super::{ClientError, Connection, lock_mutex};
-use crate::detections::{DetectionResult, ScanRequest};
+use crate::detections::{DetectionResult, Match, ScanRequest};
 use crate::protocol::{RequestError, Surroundings};
 
 /// The time between attempts to reach a stopped agent: one cycle of a 10 Hz control loop.
@@ -25,7 +26,7 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Debug)]
 pub(super) struct Subscription {
     shared: Arc<Shared>,
-    matcher: Mutex<Matcher>,
+    matcher: Mutex<(Matcher, NameCache)>,
     /// The one that follows the agent, and the one that sends scans.
     threads: Option<[JoinHandle<()>; 2]>,
     /// The process in which `threads` run.
@@ -100,11 +101,16 @@ impl Subscription {
         result
     }
 
+    #[inline(always)]
     pub(super) fn check_detections(
         &self,
         request: &ScanRequest,
+        matches: Vec<Match>,
     ) -> Result<DetectionResult, RequestError> {
-        let mirror = self.read_mirror();
+        let (mirror, mut guard) = (self.read_mirror(), lock_mutex(&self.matcher));
+        let (matcher, names) = &mut *guard;
+        let hashes = names.find_hashes(request);
+        let request = &ScanRequest { hashes, ..*request };
         let scan = request
             .validate(&mirror.detections.settings)
             .inspect_err(|_| {
@@ -112,8 +118,11 @@ impl Subscription {
                     sender.queue_check(read_monotonic_time(), SensedRobots::INVALID)
                 });
             })?;
-        let result = mirror.check_detections(&mut lock_mutex(&self.matcher), (request, &scan));
-        drop(mirror);
+        if hashes.map.is_none() {
+            names.store_names(request);
+        }
+        let result = mirror.check_detections(matcher, (request, &scan), matches);
+        drop((guard, mirror));
         if self.shared.scans.store_scan(request)
             && let Some([_, scan_thread]) = &self.threads
         {

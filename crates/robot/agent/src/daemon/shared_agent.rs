@@ -153,6 +153,7 @@ impl SharedAgent {
                     zone: zone.as_deref(),
                     pose: &pose,
                     detections: &detections,
+                    hashes: Default::default(),
                 };
                 agent
                     .check_detections(now, own_id, &request)

@@ -86,6 +86,7 @@ impl Fixture {
             zone: self.zone,
             pose: &self.pose,
             detections: &detections,
+            hashes: Default::default(),
         };
         let context = CheckContext {
             now: NOW,
@@ -108,7 +109,8 @@ impl Fixture {
                     &mut Matcher::default(),
                     &self.state,
                     (&request, &scan),
-                    peers
+                    peers,
+                    Vec::new()
                 )
                 .unwrap()
         )

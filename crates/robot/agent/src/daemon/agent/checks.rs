@@ -99,6 +99,7 @@ impl Agent {
             &self.scans.state,
             (request, &scan),
             peers.iter(),
+            Vec::new(),
         );
         let zones = context.find_scan_zones(&self.scans.state, request, &scan);
         let zone = zones.ok().and_then(|zones| zones.ok()?.iter().next());
