@@ -3,11 +3,20 @@
 import json
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
-from .harness import Agent, Cluster, OffsetClock, UdpProxy, assert_holds, update_config, wait_until
+from .harness import (
+    Agent,
+    Cluster,
+    OffsetClock,
+    UdpProxy,
+    assert_holds,
+    expect_known_bug,
+    update_config,
+    wait_until,
+)
 
 Response = dict[str, Any]
 
@@ -82,9 +91,10 @@ def test_moving_robots_match_despite_a_wrong_wall_clock_and_a_restart(site: Clus
     wait_until(check_convoy, "both robots match again")
 
 
-def test_robots_match_while_a_time_daemon_slews_at_its_limit(site: Cluster) -> None:
+def create_slewed_pair(site: Cluster, loss_percent: float) -> Callable[[], bool]:
+    """Starts two robots, and returns a check of whether they have matched each other for 3 s."""
     slewed, peer = site.enrol_agents("slewed", "peer")
-    slewed.environment |= OffsetClock(site.sandbox, loss_percent=0.1).environment
+    slewed.environment |= OffsetClock(site.sandbox, loss_percent=loss_percent).environment
     for agent in (slewed, peer):
         agent.start_process()
         agent.wait_for_lease()
@@ -101,7 +111,17 @@ def test_robots_match_while_a_time_daemon_slews_at_its_limit(site: Cluster) -> N
             matched_since_s = time.monotonic()
         return time.monotonic() > matched_since_s + 3
 
-    wait_until(has_lasting_match, "both robots match for 3 s")
+    return has_lasting_match
+
+
+def test_robots_match_while_a_time_daemon_slews_at_its_limit(site: Cluster) -> None:
+    wait_until(create_slewed_pair(site, 0.1), "both robots match for 3 s")
+
+
+def test_robots_match_while_a_time_daemon_slews_beyond_its_limit(site: Cluster) -> None:
+    has_lasting_match = create_slewed_pair(site, 1)
+    with expect_known_bug("slew-ends-matches"):
+        wait_until(has_lasting_match, "both robots match for 3 s", 10)
 
 
 def test_restart_of_one_gateway_leaves_robots_matched(site: Cluster) -> None:
