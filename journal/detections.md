@@ -91,4 +91,4 @@ The request waits for the robot's idle sync, up to 7 s, and most of the remainde
 The library first encoded and sent each scan in the caller's thread. With 20 detections, the median was 80 µs at 100 calls a second on shared cores. Now
 the caller only copies the scan, another thread polls for it every 20 ms, and earlier scans are replayed only when a new pose does not match by itself.
 That gave 25 µs, but on a core of its own and with link-time optimization, so the gains are not separated. At 1,000 calls a second the median is 7 µs,
-so the rest is probably cold caches. Other load was a wrong guess: at 10 calls a second, busy cores gave a p99 of 68 and 72 µs, and idle ones 65 and 87.
+so the rest is probably cold caches. Other load was a wrong guess: at 10 calls a second, busy cores gave a p99 of 68 and 72 µs, and idle ones 65 and 87. [cold-detection-call](cold-detection-call.md) continues this.
