@@ -157,7 +157,7 @@ fn invalid_responses_are_limited_to_4_kb_a_second() {
 #[test]
 fn documents_leave_a_robot_the_budget_for_a_renewal() {
     let mut fleet = ScriptedFleet::new(1);
-    let names = Vec::from_iter((0..1000).map(|index| index.to_string()));
+    let names = Vec::from_iter((0..1000).map(|index| format!("{index:028}")));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     run_fetches(&mut fleet.harness, 2500, |harness, replica, request| {
         Some(answer_correctly(harness, replica, request, &names))
