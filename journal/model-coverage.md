@@ -20,7 +20,8 @@ All robots share a channel on which a datagram takes up to 80 ms. An average see
 
 The first 3,200 seeds found [a robot that never left a lying primary](bugs/paced-robot-never-leaves-primary.md). It needs an overload and a liar, so neither addition alone would have found it.
 
-The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-DSA keys about 12%, and no other function over 4%. So only the allocator changed.
+The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-DSA keys about 12%, and no other function over 4%. `mimalloc` gained nothing:
+20 seeds took 6.0 to 6.3 s with it and 6.0 s without, in three simultaneous pairs. So nothing was optimized.
 
 ## Formal model
 

@@ -9,9 +9,6 @@ use qlease_dst::{RunReport, run_moves, run_seed};
 use rayon::prelude::*;
 use tracing::Level;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs seeded simulations of a whole qlease cluster. `RAYON_NUM_THREADS` limits the threads.
 #[derive(Parser)]
 #[command(name = "qlease-dst")]
