@@ -1,5 +1,6 @@
 //! P6 and limited time in `scenarios/motion`, in virtual time.
 
+use crate::field_misses::assert_targets;
 use crate::harness::{Report, Scenario};
 
 fn run_motion(name: &str, overrides: &str) -> Report {
@@ -85,5 +86,21 @@ fn robots_bypass_a_gateway_that_introduces_false_peers_or_forwards_nothing() {
         let report = run_motion("aisles", &overrides);
         report.assert_at_most("windows/late/limited_percent", limited_percent_max);
         report.assert_at_most("windows/late/conservative_percent", 0.01);
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+#[should_panic(expected = "known bug false-introductions-limit-robots")]
+fn false_introductions_limit_robots_for_at_most_2_percent_of_the_time() {
+    for seed in 1..=10 {
+        let overrides = format!(
+            "seed = {seed}
+      duration_s = 15
+      faults = [{{ at_s = 0.0, kind = 'byzantine_gateways', gateways = [{{ index = 0 }}], behaviours = ['false_introductions'] }}]"
+        );
+        let report = run_motion("aisles", &overrides);
+        let limits = [("limited_percent", 2.0)];
+        assert_targets("false-introductions-limit-robots", &report, &limits);
     }
 }
