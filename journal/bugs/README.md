@@ -24,7 +24,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (425)
+## Fixed (428)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -156,6 +156,7 @@ mechanism or the release that had it is gone.
 - [A failed reload was never repeated](failed-reload-never-retried.md)
 - [After a start without a quorum, deploy.yml refuses to continue with an unchanged file](failed-start-blocks-playbook.md)
 - [A gateway's failure overloads an access point with 250 robots](failover-overloads-dense-access-point.md)
+- [One false public key keeps two robots from trusting each other](false-public-key-is-never-replaced.md)
 - [A lying replica fills the uplink with false updates](false-updates-fill-uplink.md)
 - [A fast clock makes `decision resend` reverse later trust without asking](fast-clock-hides-later-trust.md)
 - [The first row of a table without a header was dropped](first-pasted-row-dropped.md)
@@ -287,6 +288,7 @@ mechanism or the release that had it is gone.
 - [`recover.yml` failed on a surviving disk in a new host](recover-surviving-disk-in-new-host.md)
 - [A recovered cluster accepts the key of a replaced replica again](recovery-forgets-replaced-replica-key.md)
 - [A recovery orders gateway keys whose order is unknown](recovery-orders-unordered-gateway-keys.md)
+- [After one false refusal, a robot never asks that gateway again](refusal-hides-gateway-for-good.md)
 - [A refused backup was reported as a missing quorum](refused-backup-reports-no-quorum.md)
 - [A reinstated robot never leaves a stale source port, and says that it has no grant](reinstated-robot-keeps-stale-port.md)
 - [A rejected entry rejects later entries for its robot](rejected-entry-rejects-later-entries.md)
@@ -446,6 +448,7 @@ mechanism or the release that had it is gone.
 - [A table with over 256 columns revokes no robot](wide-table-revokes-nothing.md)
 - [A withdrawn gateway key read robots' reports for 20 s](withdrawn-gateway-key-reads-reports.md)
 - [A faulty replica delays an epoch change by 1 s](withheld-epoch-change-delays-leases.md)
+- [After an overload, a gateway that withholds an epoch change costs a robot 20 s](withheld-epoch-change-waits-20-s.md)
 - [A withholding gateway slows robots on a dense access point](withholding-gateway-slows-dense-site.md)
 - [Removing a zone from many robots briefly slowed those with many neighbours](zone-change-slows-site.md)
 - [Zone names come up to 16 s after a quorum returns](zone-names-late-after-quorum-returns.md)

@@ -10,4 +10,3 @@
 - **Remains:** A faster slew, as with chrony's defaults after a large offset, still ends all matches while it lasts. At 8% an age is wrong by 30 ms.
 - **Complete fix, not built:** Keep scan times and pose times on the unslewed clock, in the agent and in the libraries. Callers pass `CLOCK_BOOTTIME`, so that needs a history of the slew.
 - **Test:** The expected failure `test_robots_match_while_a_time_daemon_slews_beyond_its_limit`, `test_robots_match_while_a_time_daemon_slews_at_its_limit` in `testing/system/test_detections.py`, and the property test of `pose/clock.rs`.
-  `test_robots_match_while_a_time_daemon_slews_fast` is expected to fail.

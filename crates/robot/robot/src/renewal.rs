@@ -264,6 +264,11 @@ impl RenewalClient {
 
     /// Must be called when the level of shedding has fallen.
     pub(crate) fn update_timeout(&mut self) {
+        if self.channel.traffic.get_shedding() == Shedding::Nothing {
+            let transfers = self.transfers.iter_mut();
+            (transfers.filter(|transfer| is_epoch_query(transfer.get_query())))
+                .for_each(Transfer::end_bulk_delay);
+        }
         self.timeout = self.compute_timeout();
     }
 
@@ -424,9 +429,10 @@ impl RenewalClient {
             self.ensure_lease_transfer(now).hold_duration = hold_duration;
         }
         let is_silent = self.channel.traffic.is_silent(now);
-        let transfers = self.transfers.iter_mut();
-        for transfer in transfers.filter(|transfer| is_silent || is_lease_transfer(transfer)) {
-            transfer.force_request(now, &self.channel);
+        for transfer in &mut self.transfers {
+            if is_silent || is_lease_transfer(transfer) || transfer.has_unpolled_gateway() {
+                transfer.force_request(now, &self.channel);
+            }
         }
     }
 

@@ -33,6 +33,8 @@ use crate::policy::{
 const BULK_RETRY_DELAY: Duration = Duration::from_millis(700);
 /// How long one gateway has for a bulk download before another's copy is downloaded too.
 const BULK_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(20);
+/// Replaces it once the channel is idle again, because a correct gateway has then finished.
+const IDLE_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(5);
 /// How long a [paced](Transfer::is_paced) transfer asks the primary gateway before it asks each in turn.
 const PACED_PRIMARY_DURATION: Duration = Duration::from_secs(4);
 
@@ -133,6 +135,11 @@ impl Transfer {
         self.sources.iter().all(Source::has_failed)
     }
 
+    /// Returns whether a gateway's refusal has ended its polls, so that only [`Self::force_request`] asks it.
+    pub(crate) fn has_unpolled_gateway(&self) -> bool {
+        self.sources.iter().any(Source::gets_only_syncs)
+    }
+
     pub(crate) fn has_refusal(&self, reason: RefusalReason) -> bool {
         self.iter_refusals().any(|refusal| refusal == Some(reason))
     }
@@ -170,6 +177,14 @@ impl Transfer {
             self.sources[gateway].record_stall_end(now);
             let time = self.compute_download_time(now, channel, gateway);
             self.schedule_download(gateway, time);
+        }
+    }
+
+    /// Shortens the wait of [`BULK_SECOND_DOWNLOAD_DELAY`], because the overload has ended.
+    pub(crate) fn end_bulk_delay(&mut self) {
+        let deadline = self.started_at + IDLE_SECOND_DOWNLOAD_DELAY;
+        for time in (self.sources.iter_mut()).filter_map(|source| source.download_at.as_mut()) {
+            *time = deadline.min(*time);
         }
     }
 
@@ -247,12 +262,15 @@ impl Transfer {
         {
             link.path.record_success();
         }
+        let was_unpolled = source.gets_only_syncs();
         let (progress, round_trip) = source.handle_reply(now, message)?;
         if let Some(round_trip) = round_trip.filter(|_| !has_echo) {
             channel.traffic.record_round_trip(gateway, round_trip);
         }
         self.unanswered_count = 0;
-        if matches!(progress, Progress::Partial | Progress::Available) && source.gets_only_syncs() {
+        let has_object = matches!(progress, Progress::Partial | Progress::Available);
+        // Once another refusal replaces that one, the syncs no longer ask the gateway, so polls must.
+        if was_unpolled && (has_object || !source.gets_only_syncs()) {
             source.not_before = now;
         }
         match progress {
@@ -469,8 +487,7 @@ mod tests {
     use super::*;
     use crate::RobotConfig;
 
-    #[test]
-    fn paced_transfer_leaves_a_primary_that_serves_nothing() {
+    fn create_overloaded_channel() -> Channel {
         let config = RobotConfig {
             robot_id: "robot".parse().unwrap(),
             site: SiteId::from_name("north"),
@@ -485,8 +502,30 @@ mod tests {
             ..RadioAdvice::default()
         };
         (channel.traffic).record_advice(MonotonicTime::ZERO, primary, advice);
+        channel
+    }
+
+    #[test]
+    fn second_copy_of_an_epoch_change_waits_less_once_the_overload_has_ended() {
+        let (now, mut channel) = (MonotonicTime::ZERO, create_overloaded_channel());
+        let mut transfer = Transfer::new(now, &channel, Query::EpochChange);
+        let (first, _) = transfer.poll_request(now, &mut channel).unwrap();
+        let time = transfer.compute_download_time(now, &mut channel, 1 - first);
+        assert_eq!(time, now + BULK_SECOND_DOWNLOAD_DELAY);
+        transfer.schedule_download(1 - first, time);
+        transfer.end_bulk_delay();
+        let (gateway, request) = transfer
+            .poll_request(now + IDLE_SECOND_DOWNLOAD_DELAY, &mut channel)
+            .unwrap();
+        assert_eq!((gateway, request.selection), (1 - first, Selection::All));
+    }
+
+    #[test]
+    fn paced_transfer_leaves_a_primary_that_serves_nothing() {
+        let mut channel = create_overloaded_channel();
+        let primary = channel.traffic.get_primary();
         let query = Query::Lease(LeaseQuery {
-            robot: config.robot_id,
+            robot: "robot".parse().unwrap(),
             site_version: None,
             expiry: Default::default(),
             attestations: Default::default(),

@@ -370,3 +370,24 @@ fn robot_follows_three_missed_epochs() {
         Event::EpochChanged(harness.site.cluster.bundle.into())
     );
 }
+
+#[test]
+fn gateway_that_denies_and_then_defers_a_lease_is_asked_again_while_the_other_withholds() {
+    let (mut harness, primary) = Harness::start(0);
+    let (mut reasons, mut refusal) = (vec![RefusalReason::Pending, RefusalReason::NoGrant], None);
+    harness.intercept_replies(move |gateway, message| {
+        let request_id = message.get_request_id();
+        if gateway == primary {
+            return matches!(message, GatewayMessage::Summary(_)).then_some(0);
+        }
+        if refusal.is_some_and(|refusal: Refusal| refusal.request_id == request_id) {
+            return None;
+        }
+        if let Some(reason) = reasons.pop() {
+            *message = GatewayMessage::Refusal(*refusal.insert(Refusal { request_id, reason }));
+        }
+        Some(0)
+    });
+    harness.run_for(8000);
+    assert_eq!(harness.get_conservative_reason(), None);
+}

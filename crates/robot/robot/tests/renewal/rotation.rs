@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use qlease_core::Epoch;
 use qlease_core::epoch_preview::{EpochPreview, SealedClosing};
-use qlease_core::radio::{GatewayMessage, Query};
+use qlease_core::radio::{GatewayMessage, Query, Refusal, RefusalReason};
 use qlease_fixtures::TestCluster;
 
 use crate::harness::{CHAIN_LENGTH, Harness};
@@ -91,4 +91,29 @@ fn slow_download_of_a_change_keeps_its_fragments() {
         trace.renewals.last().map(|renewal| renewal.epoch),
         Some(Epoch(1))
     );
+}
+
+#[test]
+fn gateway_that_has_refused_an_epoch_change_is_asked_again_while_the_other_withholds() {
+    let (mut harness, primary) = Harness::start(CHAIN_LENGTH);
+    harness.site.advance_epoch(harness.now);
+    let mut refused_id = None;
+    harness.intercept_replies(move |gateway, message| {
+        let request_id = message.get_request_id();
+        match message {
+            GatewayMessage::Fragment(fragment) if gateway == primary && fragment.index == 0 => {
+                return None;
+            }
+            GatewayMessage::Fragment(_) | GatewayMessage::Summary(_)
+                if gateway != primary && *refused_id.get_or_insert(request_id) == request_id =>
+            {
+                let reason = RefusalReason::NoGrant;
+                *message = GatewayMessage::Refusal(Refusal { request_id, reason });
+            }
+            _ => {}
+        }
+        Some(0)
+    });
+    harness.run_for(6000);
+    assert_eq!(harness.robot.get_trust_bundle().epoch, Epoch(1));
 }

@@ -112,15 +112,20 @@ impl Neighbour {
             .find_map(|exchange| exchange.candidate.as_ref())
     }
 
-    /// Returns the message that asks for the peer's ciphertext, and for its public key if that is missing.
+    /// Returns the message that asks for the peer's ciphertext, and for its public key if that is missing
+    /// or is not the one of its grant.
     pub(in crate::peer) fn request_exchange(
         &self,
         cache: &PeerCache,
         gateway: usize,
     ) -> OutboundMessage {
-        match self.iter_exchanges(cache, gateway).next() {
-            Some(_) => ExchangeMessage::Request,
-            None => ExchangeMessage::PublicKey(()),
+        let key_hash = self.entry.map(|entry| *cache[entry].key.get_key_hash());
+        let exchange = self.iter_exchanges(cache, gateway).next();
+        match exchange.and_then(|exchange| exchange.sent.as_ref()) {
+            Some(sent) if key_hash.is_none_or(|hash| hash == sent.recipient) => {
+                ExchangeMessage::Request
+            }
+            _ => ExchangeMessage::PublicKey(()),
         }
     }
 

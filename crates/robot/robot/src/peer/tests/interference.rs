@@ -314,3 +314,26 @@ fn retransmissions_of_two_peers_change_the_primary_gateway_and_those_of_one_do_n
         );
     }
 }
+
+#[test]
+fn false_public_key_of_the_only_gateway_is_replaced_once_that_is_correct() {
+    let mut site = Site::new(2);
+    for robot in &mut site.robots {
+        (robot.renewal.channel.traffic).set_open_gateways(vec![0].into());
+    }
+    site.filter = Box::new(|message| {
+        if let DeliveryItem::Exchange {
+            message: ExchangeMessage::PublicKey(key),
+            ..
+        } = &mut message.item
+        {
+            **key = create_key(900).derive_public_key();
+        }
+        true
+    });
+    site.begin_mutual_contact(0, 1);
+    site.advance_ms(500);
+    site.filter = Box::new(|_| true);
+    site.advance_ms(3000);
+    site.assert_mutual_trust(0, 1);
+}

@@ -2,8 +2,8 @@
 
 use qlease_core::session::DeliveryItem;
 
-use super::site::{Message, Site};
-use crate::{ConservativeReason, DistrustReason, Event, MotionMode};
+use super::site::{Message, Site, ZONE};
+use crate::{ConservativeReason, DistrustReason, Event, MotionMode, Verdict};
 
 impl Site {
     /// Runs for `duration_ms`, and returns the times at which a dispute needs a renewal of `robot`.
@@ -392,4 +392,20 @@ fn r12_notice_of_a_third_gateway_does_not_end_the_demand_for_a_proof() {
     site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
     site.deliver_pending_notice(2, 0);
     site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
+
+#[test]
+fn r9_demand_for_a_proof_does_not_extend_one_that_expires_sooner() {
+    let mut site = Site::with_trusted_pair(2);
+    let primary = site.robots[0].renewal.channel.traffic.get_primary();
+    site.filter = Box::new(|_| false);
+    site.advance_ms(100);
+    let verdict = site.check_zone(0, 1, ZONE);
+    let Verdict::Trusted { valid_until } = verdict else {
+        panic!("verdict is {verdict:?}, expected trust");
+    };
+    let remaining = valid_until.saturating_duration_since(site.now.monotonic);
+    site.advance_ms(remaining.as_millis() as u64 - 50);
+    site.deliver_pending_notice(1 - primary, 0);
+    assert_eq!(site.check_zone(0, 1, ZONE), verdict);
 }
