@@ -21,9 +21,10 @@ use qlease_registry::{
 use super::robot::create_robot_key;
 use super::{Input, Process, StepContext, decode_frame, encode_frame};
 use crate::Node;
-use crate::node::{ROBOT_COUNT, ROBOT_SITES, ZONE_COUNT, to_robot_id, to_site_id};
+use crate::node::{ROBOT_COUNT, ROBOT_SITES, ZONE_COUNT, to_robot_id, to_site_id, to_site_index};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const FAULT_COUNT_MAX: usize = 2;
 /// The request ID of everything except tracked decisions.
 const UNTRACKED_REQUEST_ID: u64 = 0;
 
@@ -78,6 +79,9 @@ pub(crate) struct OperatorProcess {
     pub(crate) replay_violation: Option<String>,
     /// The replays that replicas answered as pruned.
     pub(crate) pruned_replay_count: u64,
+    /// Each robot with a move that was pruned before its acknowledgement, and the version and the site
+    /// of its newest record that a correct replica has reported since.
+    read_sites: BTreeMap<u8, (u64, u8)>,
     /// The acknowledged version of the configuration.
     configuration_version: u64,
     /// The latest answer of each replica to a query for all robots.
@@ -102,6 +106,7 @@ impl OperatorProcess {
             acknowledged: BTreeMap::new(),
             replay_violation: None,
             pruned_replay_count: 0,
+            read_sites: BTreeMap::new(),
             configuration_version: 0,
             robot_records: BTreeMap::new(),
             next_retry_time: MonotonicTime::ZERO,
@@ -112,7 +117,7 @@ impl OperatorProcess {
         self.pending.len()
     }
 
-    /// Returns the site of `robot` according to the acknowledged moves.
+    /// Returns the site of `robot` according to the acknowledged moves, and the reads after a pruned one.
     pub(crate) fn find_site(&self, robot: u8) -> u8 {
         let moves = self
             .list_acknowledged(robot)
@@ -120,7 +125,12 @@ impl OperatorProcess {
                 Action::Move { site, .. } => Some((version, *site as u8)),
                 _ => None,
             });
+        let read_site = self
+            .read_sites
+            .get(&robot)
+            .filter(|(version, _)| *version > 0);
         moves
+            .chain(read_site.copied())
             .max()
             .map_or(ROBOT_SITES[usize::from(robot)], |(_, site)| site)
     }
@@ -375,6 +385,7 @@ impl OperatorProcess {
                 ..
             }) => {
                 self.robot_records.insert(sender, records);
+                self.update_read_sites(sender);
             }
             Response::EpochChanges(changes) => {
                 for change in changes {
@@ -389,6 +400,21 @@ impl OperatorProcess {
                 }
             }
             _ => {}
+        }
+    }
+
+    fn update_read_sites(&mut self, sender: Node) {
+        let records = &self.robot_records[&sender];
+        let answers = self.robot_records.values();
+        if answers.filter(|other| *other == records).count() <= FAULT_COUNT_MAX {
+            return;
+        }
+        for (robot, read_site) in &mut self.read_sites {
+            if let Some(Some(record)) = records.get(usize::from(*robot))
+                && let Some(site_id) = record.get_site_id()
+            {
+                *read_site = (*read_site).max((record.version, to_site_index(site_id)));
+            }
         }
     }
 
@@ -411,6 +437,11 @@ impl OperatorProcess {
         }
         let SubmissionResult::Acknowledged(acknowledgement) = result else {
             self.pruned_replay_count += u64::from(earlier.is_some());
+            if let Some(record) = self.records.get(&id)
+                && matches!(record.action, Action::Move { .. })
+            {
+                self.read_sites.entry(record.robot as u8).or_default();
+            }
             self.pending.remove(&id);
             return;
         };
