@@ -47,7 +47,10 @@ pub(crate) fn check_steps(input: &[u8]) -> bool {
         harness.handle_timeouts();
     }
     (harness.queues, harness.completed_count) = Default::default();
-    harness.run_step([REQUEST, 1, 40, 0]);
+    // No step requests this chunk, so the peer's budget for repeated content does not apply to it.
+    let subject = Subject::Chunk(256 + 40);
+    (harness.requester).request_subject(harness.now, ReplicaId(1), subject, &mut harness.outbox);
+    harness.handle_timeouts();
     while !harness.queues[1].is_empty() {
         harness.run_step([DELIVER, 1, 1, 0]);
     }

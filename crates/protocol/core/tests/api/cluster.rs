@@ -148,3 +148,15 @@ fn r11_sealed_closings_certify_nothing() {
         assert!(pairs.filter(|(sealed, plain)| sealed == plain).count() < 40);
     }
 }
+
+#[test]
+fn r11_root_key_alone_verifies_a_closing() {
+    let cluster = TestCluster::with_suite(1, 7, Epoch(0), SignatureSuite::Delegated);
+    let change = cluster.clone().advance_epoch();
+    let next_hash = change.next_bundle.compute_hash();
+    for (closing, key) in change.closings.iter().zip(&cluster.attestation_keys) {
+        let statement = ClosingStatement::new(&cluster.bundle, closing.replica, next_hash);
+        let root_key = key.get_public_key().get_root_key();
+        assert!(root_key.verify(&statement, &closing.signature).is_ok());
+    }
+}

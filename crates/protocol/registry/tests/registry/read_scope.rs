@@ -202,3 +202,25 @@ fn r16_robots_of_another_site_give_equal_answers_and_outcomes() {
         }
     }
 }
+
+#[test]
+fn r16_log_has_the_commands_of_only_the_readable_site() {
+    let mut fixture = create_fixture();
+    for site in ["south", "north"] {
+        let command = Command::AddZones {
+            site_id: SiteId::from_name(site),
+            zone_names: vec![format!("{site}-yard")],
+        };
+        let signed = fixture.sign_command(ADMINISTRATOR, command);
+        fixture.apply_decision(&signed);
+    }
+    let result = fixture.run_query(&Query::LogEntries {
+        first_sequence: 6,
+        last_sequence: 7,
+    });
+    let QueryResult::ReadableEntries { entries, .. } = result else {
+        panic!("unexpected result {result:?}");
+    };
+    let sequences = entries.iter().map(|entry| entry.record.sequence);
+    assert_eq!(Vec::from_iter(sequences), [7]);
+}

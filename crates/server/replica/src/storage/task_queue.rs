@@ -62,3 +62,29 @@ impl Drop for TaskQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn tasks_run_in_order_and_an_error_cancels_the_later_ones() {
+        for has_thread in [false, true] {
+            let (mut queue, (sender, receiver)) = (TaskQueue::default(), mpsc::channel());
+            for index in 0..4 {
+                let sender = sender.clone();
+                queue.push_task(has_thread, move || {
+                    sender.send(index).unwrap();
+                    match index {
+                        2 => Err(StorageError::Corrupt("task 2 fails".into())),
+                        _ => Ok(()),
+                    }
+                });
+            }
+            assert!(queue.wait_for_tasks().is_err());
+            assert_eq!(Vec::from_iter(receiver.try_iter()), [0, 1, 2]);
+        }
+    }
+}
