@@ -58,3 +58,21 @@ It failed in eight jobs, and two more searched a hundred seeds for a bug that th
 - The gateways of the real-agent check knew no address of each other, so agents sent 10.4 frames a second against the simulator's 6.2. Publishing the
   addresses gave 7.4 to 7.8, probably because agents then download the directory, which simulated robots do not. `forwarding_addresses` gave 6.2 to 6.3.
 - A sentence of the runbook had no step in its test.
+
+## What stands in the way of 12 minutes
+
+At 257bec42, 695 jobs took 1,097 s on an idle machine, and 922 s without a rebuild. They used 20,000 CPU-s, which is 625 s of 32 saturated cores.
+
+| Phase | Seconds | Busy cores | What limits it |
+|---|--:|--:|---|
+| Builds, beside the tests in virtual time | 0 to 240 | 30 or more | CPU: 5,900 CPU-s of compilers |
+| Jobs with reserved cores | 240 to 770 | 9 to 13 | Reservations. The longest job, `playbook`, takes 496 s by itself. |
+| Jobs on shared cores | 770 to 1,097 | 15 to 22 | Reservations of 1.5 times the mean load |
+
+| Option | Gain, by calculation | Why not |
+|---|--:|---|
+| Build only the programs that CI runs | About 15 s | The package's build would then compile the others. |
+| Reserve no core for tests in virtual time | About 60 s | Work at the lowest priority has stalled tests in real time. |
+| Halve every reservation | About 430 s | That fills the cores, and beside other load the same tests failed 11 times in one run. |
+
+Only the last reaches 720 s, and it trades a right result for a fast one. The builds and the playbook's job alone take 736 s.

@@ -115,3 +115,8 @@ The undisturbed sites differ between the runs. A [later analysis](stall-download
 | Airtime, us for each robot-second | 1,115, 1,114, 1,118 | 1,094, 1,090, 1,089 |
 | Robot CPU, us a second | 231, 238, 225 | 224, 226, 241 |
 | Server CPU, us for each renewal | 1,202, 1,292, 1,200 | 1,235, 1,247, 1,298 |
+
+## The question for a third run
+
+Gateways now push a stall's end with the spread of its downloads, and pace starts by access point. A [rehearsal](stall-downloads.md) on one machine predicts that 15 to 35 of the
+300 sites still miss 500 ms, and a boot of 500 ms. It cannot show what 650 gateways do behind the same replicas, on hosts of unequal speed. The layout stays the same.
