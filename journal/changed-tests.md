@@ -13,6 +13,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Seeds of the slow radio | 1 to 30, until the first miss | 1 to 10 with ML-DSA, and 4803 and 5001 with the whole fleet | All 30 passed once. The default suite runs only seeds 1 to 3. |
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | The `--control` runs of the converted scripts* | Repeated a test without its trigger | Deleted | No run shows that the trigger alone causes a failure. |
+| The benchmark of 200 real agents | 12 Mbit/s | 50 Mbit/s, and a tolerance of 10% instead of 15% on bytes | Weaker, and the old rate would fail: the agents [disagree with the simulator](network-emulation.md#with-syncs) on slower channels. |
 | The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 
 ## Justified by a change of the design
@@ -37,20 +38,27 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | The age at which a cookie is replaced | 5 minutes | 30 | It still expires after 60. |
 | A damaged table of an unknown version | Replaced after three paths | Replaced at the start | [The start fetches its changes](boot-cost.md). The test now also checks the widened zone. |
 
-## Changed without a second reading
+## Second reading of the later changes
 
-| Test | Before | Now | Reason |
+Another model that wrote none of the product read every changed or removed line of the tests, harnesses and scenarios since 647271a3, and compared the lists of test names.
+
+| Test | Before | After | Verdict |
 |---|---|---|---|
-| The benchmark of 200 real agents | 12 Mbit/s | 50 Mbit/s | The agents [disagree with the simulator](network-emulation.md#with-syncs) on slower channels. That is a known issue. |
-| Leases for 80% of the time in `test_admission.py` | Required | An expected failure when missed | It had 69, 31 and 24% in three of five runs, so [the bug is open again](bugs/narrow-downlink-ends-all-leases.md). Shedding and recovery are still required. |
-| Stale leases with a wall clock that is 60 s slow | Cause no measurement | The case has fresh leases | It cannot be told from a backward step. |
-| A stalled gateway's refusal for a failover | Any request, for 80 ms | A scheduled sync, and not the poll after it | [Stall traffic](stall-traffic.md) |
-| The alerts' metrics in the walkthrough | Each has a series, except one counter | A replica's labelled metric need only be declared | Four new ones have no series until a grant ends or a limit refuses. |
-| Two tests of epoch changes | No wait | 400 ms for unanswered requests | Gateways now ask for closings that they missed. |
-| The dense failover | An expected failure, on several seeds | A passing test, on one | It passed on 20. |
-| The bridge's restart of its child process | A test | None | The proxy has no child process. |
-| A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | They can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
-| A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | The test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
+| An attestation that overtakes the announcement of its epoch (`datagrams.rs`) | The attestation came first | The announcement came 400 ms earlier | **Weaker:** nothing overtook. Restored. The lease must be as old as that attestation. |
+| `r11_closed_epoch_is_no_longer_served` | No wait | 400 ms for unanswered requests for closings | As strict. Another test bounds the change at 300 ms if replicas answer. |
+| The alerts' metrics in the walkthrough | Each has a series, except one counter | A replica's labelled metric need only be declared | As strict for the old metrics. Three of the four new ones had a test of their series, and the fourth has one now. |
+| Stale leases with a wall clock that is 60 s slow | Cause no measurement | The case has fresh leases | Justified: it cannot be told from a backward step, whose test gained this clock. The cost is a measurement, and no trust. |
+| A robot's wait before it measures a backward step | Until earlier leases have expired | 2 s | Justified: the replicas now wait instead, which two simulation tests and the formal model check. |
+| A stalled gateway's refusal for a failover | Any request, for 80 ms | A scheduled sync, and not the poll after it | As strict: the same four cases and expiry, and one more answer ([stall traffic](stall-traffic.md)). |
+| The dense failover | An expected failure, on up to 20 seeds | A passing test, on one | **Weaker,** although it once passed on 20. It has ten runs instead of five for its seed. |
+| The bridge's restart of its child process, its exit with its network thread, and its watch of the configuration | Three tests | One, of the configuration | Justified: the proxy has neither a child nor that thread. Every other test of the bridge has a successor. |
+| A gateway's shedding under a backlog (`overload.rs`) | Two tests of thresholds | Four of priorities and advice | Justified: the thresholds are gone. |
+| The backlog of a replica without filters (`filters.rs`) | An expected failure | The suspension is required | Justified: only a replica of 0.3.0 or a faulty one lacks them. |
+| A proxied vehicle whose grant ends | Is not paused | Is paused, and not early | A change of the design. |
+| `r2_receipt_delay_starts_after_the_overlap_between_distant_replicas` | 2,200 to 2,350 ms under random delays and clocks; it once gave 2,198 | 2,345 to 2,350 ms, and both runs must be delayed | Stricter, and written by this reader. Fixed delays and clocks alone gave 2,149 to 2,349 ms, and a restart before the measurement gives 2,349 on 100 of 100 seeds. |
+| Leases for 80% of the time in `test_admission.py` | Required | An expected failure when missed | **Weaker.** It had 69, 31 and 24% in three of five runs, so [the bug is open again](bugs/narrow-downlink-ends-all-leases.md). |
+| A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
+| A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
 
 ## Restored
 

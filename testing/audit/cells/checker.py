@@ -43,7 +43,7 @@ MINIMUM_WORK = {
     "trust_in_one_cell": 4,
     "no_trust_without_quorum": 50,
     "advisory_expires": 20,
-    "pause_follows_revocation": 1,
+    "pause_follows_removal": 2,
     "read_is_fresh": 50,
     "final_state_is_durable": 30,
     "acknowledged_change_is_logged": 15,
@@ -193,7 +193,7 @@ class Checker:
 
     def check_pauses(self) -> None:
         for event in self.history["pause"]:
-            self.report.check_condition("pause_follows_revocation", event.response["is_met"], event)
+            self.report.check_condition("pause_follows_removal", event.response["is_met"], event)
         for event in self.history["action"]:
             robot = event.request["robot"]
             action = event.response.get("actionType") or event.response["actionName"]

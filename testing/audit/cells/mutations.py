@@ -145,7 +145,7 @@ MUTATIONS: list[tuple[str, Callable[[History], object]]] = [
     ("full_speed_needs_matches", ignore_unmatched_body),
     ("slow_but_never_stopped", set_response("scan", speed_limit_m_s=0)),
     ("advisory_expires", set_response("advisory", timestamp="2000-01-01T00:00:00.000Z")),
-    ("pause_follows_revocation", set_response("pause", is_met=False)),
+    ("pause_follows_removal", set_response("pause", is_met=False)),
     ("pause_needs_removal", lambda history: add_action(history, "acme.admitted", "startPause")),
     ("pause_needs_removal", lambda history: add_action(history, "acme.revoked", "stopPause")),
     ("read_is_fresh", read_stale_status),

@@ -5,8 +5,9 @@ import json
 import random
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 from system.harness import Operator, poll_until, wait_until
@@ -148,13 +149,9 @@ class Cycles:
             kind = self._generator.choice(kinds)
 
     def cycle_revocation(self) -> None:
-        vehicle = self._warehouse.vehicles.get(self._robot)
-        if vehicle:
-            vehicle.resume_driving()
-        self._changes.revoke_robot()
-        time.sleep(HOLD_S)
-        if vehicle:
-            self._warehouse.record_liveness("pause", self._robot, lambda: vehicle.paused_at_s)
+        with self._expect_pause():
+            self._changes.revoke_robot()
+            time.sleep(HOLD_S)
         self._changes.reinstate_robot()
 
     def cycle_zone_removal(self) -> None:
@@ -163,16 +160,28 @@ class Cycles:
         self._changes.admit_robot()
 
     def cycle_zone_end(self) -> None:
-        self._cycle_end(self._changes.admit_robot)
+        self._wait_for_end(self._changes.admit_robot)
+        self._changes.admit_robot()
 
     def cycle_grant_end(self) -> None:
-        self._cycle_end(self._changes.set_end)
+        with self._expect_pause():
+            self._wait_for_end(self._changes.set_end)
+        self._changes.set_end(None)
 
-    def _cycle_end(self, set_end: Callable[[float | None], None]) -> None:
+    def _wait_for_end(self, set_end: Callable[[float], None]) -> None:
         duration_s = self._generator.uniform(3, 7)
         set_end(duration_s)
         time.sleep(duration_s + HOLD_S / 2)
-        set_end(None)
+
+    @contextmanager
+    def _expect_pause(self) -> Iterator[None]:
+        """If the robot is a vehicle, resume it first, and wait for a new pause afterwards."""
+        vehicle = self._warehouse.vehicles.get(self._robot)
+        if vehicle:
+            vehicle.resume_driving()
+        yield
+        if vehicle:
+            self._warehouse.record_liveness("pause", self._robot, lambda: vehicle.paused_at_s)
 
     def cycle_move(self, kill_delay_s: float | None = None) -> None:
         self.site = next(site for site in SITES if site != self.site)

@@ -22,6 +22,8 @@ SAVED_COMMANDS = ("revoke", "remove-zones")
 CLOCK_READ_ERROR_US = 200
 # Printed times are truncated to milliseconds.
 TIMESTAMP_ERROR_US = 1000
+# The most by which an end is enforced early.
+EARLY_END_US = 500_000
 EFFECTIVE_TIME = re.compile(r"^Acknowledged .* by (\S+Z)\.$", re.MULTILINE)
 
 
@@ -104,7 +106,8 @@ class Registers:
         """Return the earliest time at which `robot` can have been revoked, or its grant ended."""
         writes = self._writes[robot, "status"]
         times = [write.start_us for write in writes if write.value == "revoked"]
-        times += [write.start_us for write in self._writes[robot, "end"] if write.value]
+        ends = [write.value for write in self._writes[robot, "end"] if write.value]
+        times += [convert_time(end, self._run) - EARLY_END_US for end in ends]
         return min(times, default=math.inf)
 
     def compute_deadline(self, robot: str, name: str, time_us: int, site: str | None) -> float:
