@@ -71,3 +71,4 @@ All ran on four cores of a shared machine. "Margin" is the least time between th
 | 3 | 7ffeb665 | 20; 120 | 129 | 23,392 | 11,433; 13,051 | 487 ms | Passed, from here on with limited keys, the stream and a standby proxy |
 | 4 | 7ffeb665 | 20; 60 | | 21,053 | 10,221; 12,184 | 523 ms | **Control:** a policy of 1 m in one site, where the true separation is 0.7 m. `match_is_correct` failed 268 times, as intended. |
 | 12 | 7ffeb665 | 121; 800 | 632 | 77,376 | 35,960; 55,290 | 503 ms | Passed |
+| 5 | 9b73eea7 | 20; 120 | 365 | 119,952 | 67,644; 40,703 | 504 ms | **Failed:** [a resend forgot a move](bugs/resend-forgets-uncommitted-move.md), so the run did not end. From here on, ended vehicles must be paused. |

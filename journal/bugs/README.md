@@ -311,6 +311,7 @@ mechanism or the release that had it is gone.
 - [The manual contradicted itself on exit codes without a quorum](resend-exit-codes-contradict.md)
 - [A resend finishes a move that another key has started](resend-finishes-foreign-move.md)
 - [A resend forgot `--block-unknown` and the IDs that were left out](resend-forgets-options.md)
+- [A resend forgot a move whose first step committed late](resend-forgets-uncommitted-move.md)
 - [`decision resend` ignored revocations from before a recovery](resend-hides-revocations-after-recovery.md)
 - [The resend loop ends with 0 although a revocation was rejected](resend-loop-loses-rejection.md)
 - [A resend reads a robot's whole history](resend-reads-whole-history.md)

@@ -230,10 +230,12 @@ class Checker:
         for change in self.history["change"]:
             is_applied = change.request["reason"] in applied_reasons
             self.report.add_count(f"change_count[exit {change.response['code']}]")
+            if change.request["action"] == "move" and change.response["code"]:
+                # Its first step can be cancelled, and its resend can finish an earlier attempt.
+                continue
             if change.response["is_acknowledged"]:
                 self.report.check_condition("acknowledged_change_is_logged", is_applied, change)
-            elif has_no_effect(change) and change.request["action"] != "move":
-                # A refused move can log its first step and the cancellation.
+            elif has_no_effect(change):
                 self.report.check_condition("refused_change_has_no_effect", not is_applied, change)
 
     def check_stream(self) -> None:

@@ -12,7 +12,7 @@ from datetime import UTC, datetime, timedelta
 
 from system.harness import Operator, poll_until, wait_until
 
-from audit.cells.registers import NO_ADMISSION, SAVED_COMMANDS, read_values
+from audit.cells.registers import NO_ADMISSION, NO_EFFECT_CODES, SAVED_COMMANDS, read_values
 from audit.cells.robots import SITES
 from audit.cells.warehouse import LIVENESS_TIMEOUT_S, Warehouse
 from audit.history import HistoryWriter, Json, read_clock_us
@@ -103,6 +103,8 @@ class Changes:
         is_resent = response.get("resend_code") == 0 and (
             action == "revoke" or "Acknowledged" in response["resend_output"]
         )
+        # After a refused move, the resend can only have finished an earlier one.
+        is_resent &= is_saved or code not in NO_EFFECT_CODES
         response["is_acknowledged"] = code == 0 or is_resent
         request = {"robot": self._robot, "action": action, "values": values, "reason": reason}
         self._writer.record_event("change", start_us, request, response)

@@ -261,7 +261,7 @@ async fn submit_parts(
         submissions.push(async move {
             let mut report =
                 (cell.submit_change(change, |signed, step| on_progress(cell, signed, step))).await;
-            // A resend may have deleted the first marker before it could see these moves.
+            // A resend deletes the first marker if this submission comes a day later.
             if let Some(marker) = mark_transfers(cell, change) {
                 finish_transfers(cell, change, &mut report).await;
                 marker
@@ -279,7 +279,8 @@ fn mark_transfers(cell: &Client, change: &SignedChange) -> Option<Option<PathBuf
     let first = change.decisions.first()?;
     let entry = first.decision.command.get_robot_changes().first()?;
     matches!(entry.action, RobotAction::Receive(_)).then(|| {
-        let result = cell.write_transfer_marker(first.compute_digest(), &list_transfers(change));
+        let digests = Vec::from_iter(change.decisions.iter().map(SignedDecision::compute_digest));
+        let result = cell.write_transfer_marker(&digests, &list_transfers(change));
         let result = result.inspect_err(|error| tracing::warn!(%error, "only `qlease decision resend --moves` can finish an interrupted move"));
         result.ok().flatten()
     })

@@ -4,7 +4,8 @@
 //! of both sites can finish a move, and several can try at once.
 
 use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use qlease_config::ConfigError;
@@ -23,6 +24,8 @@ use crate::{ChangeReport, ChangeState, Client, ClientError, EntryReport, EntryRe
 const MARKER_EXTENSION: &str = "moving";
 /// Above the moves of 1,000,000 robots.
 const MARKER_SIZE_MAX: usize = 1 << 27;
+/// A replica can hold an uncommitted `Receive` through an outage, so its marker is kept this long.
+const UNCOMMITTED_MARKER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 /// Two rounds finish a move. Each concurrent revocation or second client can cost another.
 const ROUND_COUNT_MAX: usize = 6;
 
@@ -64,12 +67,19 @@ impl Client {
             return Ok(None);
         }
         self.require_latest_rules().await?;
+        // This precedes the listing, which therefore has each move of a complete marker.
+        let mut complete_paths = Vec::new();
+        for (path, digests, _) in &markers {
+            if is_marker_expired(path) || self.are_committed(digests).await? {
+                complete_paths.push(path);
+            }
+        }
         let (mut transfers, mut other_transfers) = (Transfers::new(), Vec::new());
         for (id, details) in self.list_stored_details(RobotStatus::Incoming).await? {
             let Some(transfer) = details.facts.transfer else {
                 continue;
             };
-            let is_own = (markers.iter()).any(|(_, own)| own.get(&id) == Some(&transfer.id));
+            let is_own = (markers.iter()).any(|(.., own)| own.get(&id) == Some(&transfer.id));
             match is_own || scope == MoveScope::All {
                 true => drop(transfers.insert(id, transfer.id)),
                 false => other_transfers.push((id, *transfer)),
@@ -87,8 +97,17 @@ impl Client {
         }));
         let reason = "finishes an interrupted move";
         report.set_transfer_results(&self.finish_transfers(&transfers, reason).await?);
-        markers.iter().for_each(|(path, _)| remove_record(path));
+        (complete_paths.into_iter()).for_each(|path| remove_record(path));
         Ok(Some(report).filter(|_| !transfers.is_empty()))
+    }
+
+    async fn are_committed(&self, digests: &[Digest]) -> Result<bool, ClientError> {
+        for &digest in digests {
+            if self.find_stored_decision(digest).await?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns those of `transfers` for which no `Depart` remains to be signed.
@@ -112,26 +131,30 @@ impl Client {
         Ok(selected)
     }
 
-    /// Records that the `transfers` of the change with `digest` may need [`Self::resume_transfers`].
+    /// Records that the `transfers` of the decisions `digests` may need [`Self::resume_transfers`].
     pub(super) fn write_transfer_marker(
         &self,
-        digest: Digest,
+        digests: &[Digest],
         transfers: &Transfers,
     ) -> Result<Option<PathBuf>, ConfigError> {
-        let Some(store) = &self.pending_store else {
+        let (Some(store), Some(&digest)) = (&self.pending_store, digests.first()) else {
             return Ok(None);
         };
         let path = store.get_path(digest, MARKER_EXTENSION);
-        store.write_file(&path, &codec::encode(&(self.get_cluster_id(), transfers)))?;
+        let marker = (self.get_cluster_id(), digests, transfers);
+        store.write_file(&path, &codec::encode(&marker))?;
         Ok(Some(path))
     }
 
-    fn list_transfer_markers(&self) -> Vec<(PathBuf, Transfers)> {
+    fn list_transfer_markers(&self) -> Vec<(PathBuf, Vec<Digest>, Transfers)> {
         let markers =
             self.read_pending_files(MARKER_EXTENSION, MARKER_SIZE_MAX as u64, |bytes, path| {
-                let (cluster_id, transfers): (ClusterId, _) =
+                let (cluster_id, digests, transfers): (ClusterId, _, _) =
                     codec::decode(bytes, MARKER_SIZE_MAX).map_err(|error| error.to_string())?;
-                Ok((cluster_id == self.get_cluster_id()).then(|| (path.into(), transfers)))
+                Ok(
+                    (cluster_id == self.get_cluster_id())
+                        .then(|| (path.into(), digests, transfers)),
+                )
             });
         markers.into_iter().flatten().flatten().collect()
     }
@@ -338,6 +361,12 @@ impl Client {
             },
         )))
     }
+}
+
+fn is_marker_expired(path: &Path) -> bool {
+    let modified_at = path.metadata().and_then(|metadata| metadata.modified());
+    let age = modified_at.ok().and_then(|time| time.elapsed().ok());
+    age.is_some_and(|age| age > UNCOMMITTED_MARKER_LIFETIME)
 }
 
 impl ChangeReport {

@@ -123,6 +123,26 @@ async fn resumed_move_waits_for_the_source_and_its_leases() {
 }
 
 #[tokio::test]
+async fn resend_finishes_a_move_whose_first_step_commits_after_an_earlier_resend() {
+    let cells = Cells::start().await;
+    let (fleet, selector) = (cells.connect(), select_arguments("a-1"));
+    let (site, zones) = ("site-b".into(), vec!["dock".into()]);
+    let operation = RobotOperation::Move { site, zones };
+    let plan = fleet.plan_verified_change(&selector, &operation, PlanOptions::default());
+    let change = fleet.sign_change(plan.await.unwrap(), "test");
+    assert_eq!(cells.resume_moves().await, []);
+    for (cell, signed) in change.iter_decisions() {
+        cell.submit_decision(signed).await.unwrap();
+    }
+    assert_eq!(cells.get_statuses(), STEPS[1]);
+    assert_eq!(cells.resume_moves().await, [ChangeState::Acknowledged]);
+    assert_eq!(cells.get_statuses(), STEPS[3]);
+    // The marker is gone, so a further resend needs no cell.
+    cells.set_silent(1, true);
+    assert_eq!(cells.resume_moves().await, []);
+}
+
+#[tokio::test]
 async fn resend_takes_no_robot_from_its_cell_for_the_move_of_another_key() {
     let cells = Cells::start().await;
     (cells.advance_move(Box::pin(cells.move_robots("a-1", "b")).as_mut(), 1)).await;
