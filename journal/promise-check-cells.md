@@ -72,3 +72,14 @@ All ran on four cores of a shared machine. "Margin" is the least time between th
 | 4 | 7ffeb665 | 20; 60 | | 21,053 | 10,221; 12,184 | 523 ms | **Control:** a policy of 1 m in one site, where the true separation is 0.7 m. `match_is_correct` failed 268 times, as intended. |
 | 12 | 7ffeb665 | 121; 800 | 632 | 77,376 | 35,960; 55,290 | 503 ms | Passed |
 | 5 | 9b73eea7 | 20; 120 | 365 | 119,952 | 67,644; 40,703 | 504 ms | **Failed:** [a resend forgot a move](bugs/resend-forgets-uncommitted-move.md), so the run did not end. From here on, ended vehicles must be paused. |
+| 6 | 3dce802c | 20; 120 | 131 | 27,287 | 13,241; 15,087 | 568 ms | Passed |
+| 5 | With the fix | 20; 120 | 133 | 17,536 | 8,174; 11,665 | 621 ms | Passed. A seed does not fix the timing, so the fix has its own test. |
+
+A moved robot's agent took up to 65 s to follow (seed 12). It looks for its new cell as rarely as every 16 s, and the faults cut a WAN link for 40% of that time.
+No document bounds this, and the robot was slow meanwhile.
+
+## Runs of the first check
+
+| Seed | Commit | Size | Longest trust after an acknowledgement | Result |
+|--:|---|---|--:|---|
+| 9501 | 9b73eea7 | Small | 1,902 ms | Passed |
