@@ -35,8 +35,6 @@ const BULK_RETRY_DELAY: Duration = Duration::from_millis(700);
 const BULK_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(20);
 /// Replaces it once the channel is idle again, because a correct gateway has then finished.
 const IDLE_SECOND_DOWNLOAD_DELAY: Duration = Duration::from_secs(5);
-/// How long a [paced](Transfer::is_paced) transfer asks the primary gateway before it asks each in turn.
-const PACED_PRIMARY_DURATION: Duration = Duration::from_secs(4);
 
 /// How a gateway answered.
 #[derive(Debug)]
@@ -163,8 +161,8 @@ impl Transfer {
         let mut indexes = (start..start + count).map(|index| index % count);
         let denied = indexes.find(|&index| self.sources[index].gets_only_syncs());
         self.next_denied_gateway = denied.map_or(start, |index| index + 1);
-        // A paced transfer sends no retries, so only its syncs can leave a gateway that serves nothing.
-        let is_overdue = self.is_paced(channel) && now >= self.started_at + PACED_PRIMARY_DURATION;
+        // A paced transfer sends no retries, so only its syncs can leave a gateway that stops advising.
+        let is_overdue = self.is_paced(channel) && !channel.traffic.has_recent_overload(now);
         let next = (self.current_gateway.filter(|_| is_overdue)).map(|index| (index + 1) % count);
         let gateway = next.or(denied);
         self.forced_gateway = Some(gateway.unwrap_or_else(|| channel.select_first_gateway(now)));
@@ -531,7 +529,7 @@ mod tests {
             attestations: Default::default(),
         });
         let mut transfer = Transfer::new(MonotonicTime::ZERO, &channel, query);
-        let is_primary = [0, 2000, 4000, 6000, 8000].map(|time_ms| {
+        let is_primary = [0, 8000, 10_000, 12_000, 14_000].map(|time_ms| {
             let now = MonotonicTime::from_millis(time_ms);
             transfer.force_request(now, &channel);
             let (gateway, _) = transfer.poll_request(now, &mut channel).unwrap();
