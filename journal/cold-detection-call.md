@@ -63,3 +63,11 @@ The guess that the allocator and the hashes were most of the cost was wrong. The
 The target is still missed, and the new code has not been measured on idle cores. Half of the time goes to the peers, whose state is in three places: the hash table, a list of zones on
 the heap, and a track of about 500 bytes. The next step is one flat array that the subscriber's thread prepares, with decoded poses and zone bitmaps. The rest is
 straight-line code that runs once, and would need a second, smaller implementation of the rule for the common case. That was not worth a second copy of P6's gate: the call takes 0.02% of a planner's cycle.
+
+## The clock in a warm call
+
+A peer check through C had grown from 76 ns to 139 (target: 100), because the guard against slew added three clock readings of 27 ns each. The coarse monotonic clock costs 5.5 ns
+and is never ahead, so it gives a lower bound on the slew offset. If that bound shows no loss, the precise readings would show none either, and are skipped.
+In six alternating runs of 5,000,000 calls, the CPU time of a call fell from 133 to 153 ns to 93 to 116, with a median of 95. With a timer tick of 10 ms in place of 4, about half of the calls would need both.
+
+The tables above precede this change.

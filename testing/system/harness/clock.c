@@ -19,7 +19,8 @@ static int read_clock(clockid_t clock, struct timespec *time) {
   int result = syscall(SYS_clock_gettime, clock, time);
   long ns = time->tv_sec * SECOND_NS + time->tv_nsec;
   if (clock == CLOCK_REALTIME) ns += *offset_s * SECOND_NS - (long)((ns - WALL_START_NS) * LOSS_PERCENT / 100);
-  if (clock == CLOCK_MONOTONIC || clock == CLOCK_BOOTTIME) ns -= (long)((ns - START_NS) * LOSS_PERCENT / 100);
+  if (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_BOOTTIME)
+    ns -= (long)((ns - START_NS) * LOSS_PERCENT / 100);
   *time = (struct timespec){ns / SECOND_NS, ns % SECOND_NS};
   return result;
 }

@@ -42,6 +42,15 @@ pub fn read_slew_offset_us() -> i64 {
     read_slew_offset_us_with(read_micros)
 }
 
+/// Returns a lower bound on [`read_slew_offset_us`] at less than half of its cost. It is usually at most
+/// one timer tick too low.
+#[inline]
+pub fn read_slew_offset_min_us() -> i64 {
+    // The coarse clock is `CLOCK_MONOTONIC` at the last tick, and a delay between the reads lowers the result too.
+    let slewed_us = read_micros(ClockId::MonotonicCoarse);
+    slewed_us as i64 - read_micros(ClockId::MonotonicRaw) as i64
+}
+
 #[inline(always)]
 fn read_slew_offset_us_with(mut read_clock: impl FnMut(ClockId) -> u64) -> i64 {
     let mut offset_us = i64::MIN;
@@ -79,6 +88,15 @@ mod tests {
             read_slew_offset_us_with(|_| readings_us.next().unwrap()),
             -7
         );
+    }
+
+    #[test]
+    fn coarse_slew_offset_never_exceeds_the_precise_one() {
+        for _ in 0..10_000 {
+            let offset_min_us = read_slew_offset_min_us();
+            // The precise offset can be too low by the duration of its reads, and both are rounded.
+            assert!(offset_min_us <= read_slew_offset_us() + SLEW_READ_DURATION_US_MAX as i64 + 2);
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use qlease_clock::{read_monotonic_time, read_slew_offset_us};
+use qlease_clock::{read_monotonic_time, read_slew_offset_min_us, read_slew_offset_us};
 use qlease_core::{MonotonicTime, RobotId, ZoneId};
 use qlease_detection::{Matcher, Scan};
 use qlease_robot::{DistrustReason, Verdict};
@@ -47,6 +47,9 @@ impl Mirror {
     /// Returns how much earlier every deadline is than the agent last stated (R4).
     #[inline(always)]
     fn read_slew_loss(&self) -> Duration {
+        if self.slew_offset_us - read_slew_offset_min_us() < SLEW_LOSS_US_MIN {
+            return Duration::ZERO;
+        }
         match self.slew_offset_us - read_slew_offset_us() {
             loss_us @ SLEW_LOSS_US_MIN.. => Duration::from_micros(loss_us.unsigned_abs()),
             _ => Duration::ZERO,
