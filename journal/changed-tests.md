@@ -60,6 +60,17 @@ Another model that wrote none of the product read every changed or removed line 
 | A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
 | A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
 
+## The proxy's tests
+
+A model that wrote none of the first three changes read and ran them.
+
+| Test | Before | Now | Verdict |
+|---|---|---|---|
+| A proxied vehicle's ended grant | No pause | A pause, and none after an extension | Justified by [the design](vehicle-proxy.md#ended-grants), and every earlier check of trust remains. It allowed a pause 1 s before the end, and now allows none. |
+| MassRobotics vehicles | No `clock_error_ms` | 20 ms | No leniency: 20 ms was the assumed value, and a new test requires distrust without the setting. |
+| The mock's handling of an action without `actionType` | Its MQTT thread ended | It ignores the action | No leniency, because it obeys no such action. Only version 2.0 has that form, so the exception now covers no other. |
+| The source of VDA 5050's schemas | Copies of 2.1.0 and 3.0.1 | vda5050-sdk and vda-5050-lib | **No second reading.** The four of 2.1.0 are equal. Of 535 variants of four 3.0 messages, the library also accepts 10, with a negative `headerId` or a mistyped `referenceStateHeaderId`, and refuses 8 more, with a malformed timestamp. A mock's first `connection` message is validated only with its others. |
+
 ## Restored
 
 - The restart of a site's only gateway passes at round trips of 40, 60 and 100 ms, and false echoes pass on 20 of 20 seeds.

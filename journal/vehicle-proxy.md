@@ -31,6 +31,7 @@ An ID that was released cannot join again with that key; enrol the vehicle under
 Two cores with one key corrupt nothing: each has its own random seed, and gateways keep a replay window for each address. But deliveries go to the last
 address, so both would lose them. A lock file needs a common disk, and the replicas may be across a WAN. The broker is already needed by both and orders
 their messages, so the election uses it (`crates/proxy/vehicle/src/election.rs`). Pauses do not depend on it.
+A proxy [without a gateway](bugs/proxy-without-gateways-keeps-claim.md) yields to one that has one.
 
 ## One vehicle must not affect another
 
@@ -80,7 +81,9 @@ Two proxied vehicles need no proofs from each other. Their poses have a neighbou
 
 The standard prescribes WebSocket, at most one report a second, and no authentication. A password table in the proxy would duplicate the broker's, and a standby would
 miss the reports. So the proxy opens a broker session with each vehicle's own credentials and republishes. The standard's repository has no licence, so its schema is not
-copied here. The tests take its path from `MASSROBOTICS_SCHEMA_FILE`, and pass with that of commit f9357a42. VDA 5050's tag 2.0.0 has no licence either, and the virtual robot of vda-5050-lib validates that version.
+copied here. The tests take its path from `MASSROBOTICS_SCHEMA_FILE`, and pass with that of commit f9357a42. The lists of PyPI, npm and Debian show no package of its makers, so CI does not use it.
+
+The repository has no copy of VDA 5050's schemas either. The tests read those of 2.1.0 from vda5050-sdk, and use the validators of vda-5050-lib for 3.0. That library's virtual robot validates 2.0.
 
 No message of that standard answers the proxy, so nothing tells a delay from a clock that is behind.
 

@@ -4,13 +4,14 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (5)
+## Open (6)
 
 - [A revocation during a burst on slow links takes over 3 s](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [A longer path with jitter counts as an overload](jittery-long-path-counts-as-overload.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
+- [A site's move to another cell ends the pauses of its retired vehicles](site-move-ends-retired-pauses.md)
 
 ## Partly fixed (9)
 
@@ -24,7 +25,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (429)
+## Fixed (432)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -62,6 +63,7 @@ mechanism or the release that had it is gone.
 - [After a key rotation, a client on a slow link could acknowledge nothing](client-never-learns-epochs-on-slow-link.md)
 - [A forward step of the monotonic clock ended trust in a robot for good](clock-error-keeps-robot-distrusted.md)
 - [A successful command sometimes ended with SIGABRT](command-aborts-during-exit.md)
+- [Commands gave an agent's next step for a proxied vehicle](commands-advise-agent-for-proxied-vehicle.md)
 - [Without a quorum, a number in a comment makes a list revoke its excluded robots](comment-disables-unverified-sections.md)
 - [Parallel commands from one host use up its connections](connection-limit-starves-parallel-revocations.md)
 - [The console's API acknowledges a change whose content is empty or misspelt](console-acknowledges-empty-change.md)
@@ -267,6 +269,7 @@ mechanism or the release that had it is gone.
 - [Both copies of a replica's progress share one disk block](progress-copies-share-a-block.md)
 - [A faulty proposer filled every disk with padding](proposer-pads-blocks.md)
 - [A step of a vehicle's clock hid an equal delay](proxy-clock-step-hides-delay.md)
+- [A vehicle's fast clock could hide a growing delay without a bound](proxy-fast-clock-hides-growing-delay.md)
 - [The proxy vouched for a position that its vehicle doubted](proxy-ignores-declared-position-error.md)
 - [The advisory limit ignored the end of an admission](proxy-ignores-ended-admission.md)
 - [A flood of empty messages was neither limited nor reported](proxy-misses-empty-flood.md)
@@ -275,6 +278,7 @@ mechanism or the release that had it is gone.
 - [The shared console got no refresh token from some providers](proxy-requests-no-refresh-token.md)
 - [The proxy stayed in the former cell of a moved site](proxy-stays-in-former-cell.md)
 - [The proxy trusted every MassRobotics clock](proxy-trusts-massrobotics-clock.md)
+- [A proxy that reached no gateway did not yield to its standby](proxy-without-gateways-keeps-claim.md)
 - [A quick restart of an agent loses a contact without a gap](quick-restart-hides-lost-contact.md)
 - [An idle thin uplink counted as fast](quiet-thin-uplink-counts-as-fast.md)
 - [A quoted cell between two line breaks revokes the robot that it mentions](quoted-cell-read-as-ditto-marks.md)

@@ -313,7 +313,7 @@ def test_ended_grant_limits_and_pauses_a_vehicle(site: Cluster) -> None:
     warehouse, vehicle = ProxiedSite(site, ["17"]), MockVehicle(site.sandbox, "17", "2.1.0", 0)
     proxy = warehouse.start_proxy()
     warehouse.admit_vehicles(vehicle)
-    end_s = read_boot_time() + 5
+    end_s = read_boot_time() + 6
     site.submit_change("robot set-end acme.17 --until 6s")
     warehouse.wait_for_reason("17", "grant_ended")
     wait_until(lambda: not warehouse.is_trusted(vehicle), "the trust ends")

@@ -12,10 +12,10 @@ from .harness.vda5050 import (
     Observer,
     get_topic_prefix,
     import_vehicles,
-    load_validator,
     start_broker,
     start_proxy,
     start_virtual_robot,
+    validate_message,
 )
 
 
@@ -63,7 +63,7 @@ def test_revoked_robot_is_paused_across_a_broker_restart(cluster: Cluster, versi
     expected = [("revoked", "stopPause"), ("revoked", "startPause")]
     wait_until(lambda: observer.list_action_types()[-2:] == expected, "a new pause")
     message = observer.messages[f"{warehouse.prefix}/acme/revoked/instantActions"]
-    load_validator(version, "instantActions").validate(message)
+    validate_message(version, "instantActions", message)
     cluster.submit_change("robot reinstate revoked")
     wait_until(observer.check_silence, "the actions end")
     assert (warehouse.is_paused("revoked"), warehouse.is_paused("active")) == (True, False)

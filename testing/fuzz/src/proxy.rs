@@ -20,7 +20,7 @@ pub(crate) fn create_samples() -> Vec<Vec<u8>> {
     let samples = [
         "uagv/v2/acme-robotics/serial-000001/state",
         "massrobotics/acme-robotics/serial-000001/statusReport",
-        r#"{"instance_id":1234567890,"sent_at":1234567890,"is_claim":true}"#,
+        r#"{"instance_id":1234567890,"sent_at":1234567890,"is_claim":true,"has_gateway":true}"#,
         "2.1.0",
     ];
     samples.map(|sample| sample.into()).into()
@@ -54,7 +54,7 @@ fn check_heartbeat(input: &[u8]) -> bool {
     let mut election = Election::new(INSTANCE_ID);
     election.handle_heartbeat(MonotonicTime::from_millis(1000), heartbeat);
     for now in (1000..3000).step_by(100).map(MonotonicTime::from_millis) {
-        election.create_heartbeat(now);
+        election.create_heartbeat(now, true);
         assert_eq!(election.get_active_deadline(now), None);
     }
     true

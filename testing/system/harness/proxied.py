@@ -24,7 +24,7 @@ from .assertions import wait_until
 from .cluster import REPOSITORY, Cluster
 from .process import Process, run_command
 from .sandbox import Sandbox
-from .vda5050 import PASSWORD, Observer, get_topic_prefix, load_validator, start_proxy
+from .vda5050 import PASSWORD, Observer, get_topic_prefix, start_proxy, validate_message
 
 POSITION_INTERVAL_S = 0.2
 STEP_INTERVAL_S = 0.005
@@ -125,22 +125,29 @@ class MockVehicle:
         return state | {"safetyState": {"activeEmergencyStop": "NONE", "fieldViolation": False}}
 
     def validate_messages(self) -> None:
-        load_validator(self.version, "state").validate(self.create_state())
-        load_validator(self.version, "visualization").validate(self.create_visualization())
+        validate_message(self.version, "state", self.create_state())
+        validate_message(self.version, "visualization", self.create_visualization())
+        validate_message(self.version, "connection", self.create_connection("ONLINE"))
+
+    def create_connection(self, state: str) -> Message:
+        return self.create_header() | {"connectionState": state}
+
+    def send_connection(self, message: Message) -> None:
+        self.client.publish(f"{self.topic_prefix}/connection", json.dumps(message), 1, retain=True)
 
     def publish_connection(self, state: str) -> None:
-        message = self.create_header() | {"connectionState": state}
-        load_validator(self.version, "connection").validate(message)
-        self.client.publish(f"{self.topic_prefix}/connection", json.dumps(message), 1, retain=True)
+        message = self.create_connection(state)
+        validate_message(self.version, "connection", message)
+        self.send_connection(message)
 
     def handle_connect(self, *_arguments: object) -> None:
         self.client.subscribe(f"{self.topic_prefix}/instantActions")
-        self.publish_connection("ONLINE")
+        self.send_connection(self.create_connection("ONLINE"))
 
     def handle_actions(self, _client: Client, _userdata: object, message: MQTTMessage) -> None:
         for action in json.loads(message.payload)["actions"]:
             # A retransmission of version 2.0 may have only `actionName`.
-            if "actionType" not in action:
+            if "actionType" not in action and self.version.startswith("2.0."):
                 continue
             if action["actionType"] == "startPause" and self.paused_at_s is None:
                 self.paused_at_s = read_boot_time()
@@ -190,7 +197,7 @@ class MassRoboticsVehicle(MockVehicle):
         return report | {"baseRobotEnvelope": {"x": 0.7, "y": 0.7}}
 
     def validate_messages(self) -> None:
-        """Needs the standard's schema, which has no licence; see schemas/README.md."""
+        """Needs the path of MassRobotics' AMR_Interop_Standard.json, which has no licence."""
         if schema_file := os.environ.get("MASSROBOTICS_SCHEMA_FILE"):
             validator = Draft202012Validator(json.loads(Path(schema_file).read_text()))
             validator.validate(self.create_identity_report())

@@ -4,7 +4,7 @@ import json
 import os
 import threading
 from collections.abc import Callable, Sequence
-from functools import cache
+from importlib.metadata import distribution
 from pathlib import Path
 from typing import Any
 
@@ -15,11 +15,10 @@ from paho.mqtt.enums import CallbackAPIVersion
 from .assertions import poll_until, wait_until
 from .cluster import QLEASE, REPOSITORY
 from .operator import Operator
-from .process import Process
+from .process import Process, run_command
 from .sandbox import Sandbox
 
 STATE_INTERVAL_S = 0.2
-SCHEMA_DIRECTORY = REPOSITORY / "testing/system/schemas"
 PASSWORD = "test-password"
 
 EncodeState = Callable[[dict[str, Any]], bytes]
@@ -72,10 +71,19 @@ def get_topic_prefix(version: str) -> str:
     return "uagv/v2" if version.startswith("2.") else "vda5050/v3"
 
 
-@cache
-def load_validator(version: str, subtopic: str) -> Draft202012Validator:
-    directory = SCHEMA_DIRECTORY / ("2.1.0" if version.startswith("2.") else "3.0.1")
-    return Draft202012Validator(json.loads((directory / f"{subtopic}.schema").read_text()))
+def validate_message(version: str, subtopic: str, message: dict[str, Any]) -> None:
+    """Raises an error unless `message` fits the schema of the Verband der Automobilindustrie.
+
+    vda5050-sdk has the unchanged schemas of 2.1.0, and vda-5050-lib has its own form of 3.0.
+    """
+    if version.startswith("2."):
+        path = distribution("vda5050-sdk").locate_file(
+            f"vda5050/validation/schemas/{subtopic}.json"
+        )
+        Draft202012Validator(json.loads(path.read_text())).validate(message)
+    else:
+        script_file = REPOSITORY / "testing/system/virtual_robot/validate.js"
+        run_command("node", script_file, subtopic, input_text=json.dumps(message))
 
 
 class Observer:

@@ -322,6 +322,11 @@ fn explain_report(robot: &RobotView, site_status: &SiteStatus) -> Option<Finding
                     ),
                     "Run `qlease doctor`, and repair that gateway.",
                 ),
+                None if robot.terms.proxied => Finding::new(
+                    "no_report",
+                    "No gateway has a recent report from the vehicle's proxy, which reports only while it accepts the vehicle's position.",
+                    "Check that qlease-vda5050 is ready. Its log and the vehicle's advisory limit have the cause.",
+                ),
                 None => Finding::new(
                     "no_report",
                     "No gateway has a recent report from the robot.",

@@ -117,6 +117,7 @@ async fn run_proxy(arguments: &Arguments, core_runtime: Handle) -> anyhow::Resul
         never = fleet.handle_inputs(events, discoveries, lists) => match never {},
         never = join::send_requests(&site, token.as_ref(), join_claims) => match never {},
         never = site.follow_map() => match never {},
+        never = site.probe_gateways() => match never {},
         error = registry::follow_registry(arguments, &site, token.as_ref(), &list_sender) => Err(error),
     }
 }

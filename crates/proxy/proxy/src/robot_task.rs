@@ -230,6 +230,7 @@ impl Driver {
         while let Some(event) = robot.poll_event() {
             match event {
                 Event::EpochChanged(bundle) => self.site.advance_epoch(&bundle),
+                Event::Renewed(_) => self.site.record_gateway_contact(now),
                 Event::LeaseWithdrawn => self.site.revocation_hints.notify_one(),
                 _ => {}
             }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::RwLock;
 use qlease_agent::download_document;
+use qlease_clock::read_monotonic_time;
 use qlease_core::radio::DocumentQuery;
 use qlease_core::site_map::{SITE_MAP_SIZE_MAX, SiteMap, ZoneLocator};
 use qlease_core::{Digest, MonotonicTime, SiteId, TrustBundle, codec};
@@ -15,6 +17,10 @@ use tokio::sync::{Notify, watch};
 
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 const DOWNLOAD_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this long without an answer of any gateway, every lease has expired.
+const GATEWAY_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct SharedSite {
     pub id: SiteId,
@@ -25,6 +31,8 @@ pub struct SharedSite {
     pub revocation_hints: Notify,
     /// The end of this proxy's claim, after which a standby may run the cores.
     active_deadline_us: AtomicU64,
+    /// [`GATEWAY_CONTACT_TIMEOUT`] after the last answer of a gateway.
+    contact_deadline_us: AtomicU64,
     /// Increases whenever another proxy may have run the cores.
     generation: AtomicU64,
     /// The map that a verified lease has named, and that `map` lacks.
@@ -40,6 +48,7 @@ impl SharedSite {
             gateways: Default::default(),
             revocation_hints: Notify::new(),
             active_deadline_us: AtomicU64::new(0),
+            contact_deadline_us: AtomicU64::new(0),
             generation: AtomicU64::new(0),
             requested_map: Default::default(),
             map: RwLock::new(None),
@@ -52,6 +61,32 @@ impl SharedSite {
 
     pub fn set_active_deadline(&self, deadline: MonotonicTime) {
         (self.active_deadline_us).store(deadline.as_micros(), Ordering::SeqCst);
+    }
+
+    pub fn has_gateway_contact(&self, now: MonotonicTime) -> bool {
+        now.as_micros() < self.contact_deadline_us.load(Ordering::Relaxed)
+    }
+
+    pub fn record_gateway_contact(&self, now: MonotonicTime) {
+        let deadline = now + GATEWAY_CONTACT_TIMEOUT;
+        (self.contact_deadline_us).fetch_max(deadline.as_micros(), Ordering::Relaxed);
+    }
+
+    /// Checks that a gateway answers. A standby has no core whose renewals would show that.
+    pub async fn probe_gateways(&self) -> Infallible {
+        let probe_gateway = async |gateway| {
+            // No map has this hash, so the answer is one small refusal.
+            let probe = download_document(gateway, self.id, DocumentQuery::SiteMap(Digest::ZERO));
+            // A download also returns `None` when its attempts end, which is after this timeout.
+            if let Ok(Ok(_)) = tokio::time::timeout(PROBE_TIMEOUT, probe).await {
+                self.record_gateway_contact(read_monotonic_time());
+            }
+        };
+        loop {
+            let gateways = self.gateways.borrow().clone();
+            join_all(gateways.into_iter().map(probe_gateway)).await;
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
     }
 
     pub fn get_generation(&self) -> u64 {

@@ -17,6 +17,9 @@ const MOVING_WIDTH_MAX: Duration = Duration::from_millis(40);
 /// The time of a standing vehicle's position matters less, and no order clears its list of actions.
 const STANDING_WIDTH_MAX: Duration = Duration::from_millis(100);
 const WIDE_DURATION_MAX: Duration = Duration::from_secs(1);
+/// A clock that exceeds the drift bound hides a delay that grows as fast, so an older bound is renewed.
+/// Ordinary drift takes this long to reach [`STANDING_WIDTH_MAX`].
+const ANCHOR_AGE_MAX: Duration = Duration::from_secs(500);
 /// A vehicle lists each request in its state until the fleet manager clears it, so they become rare.
 const REQUEST_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(128));
 /// A narrow interval this long after a request resets the backoff.
@@ -95,8 +98,10 @@ impl VehicleClock {
     /// Returns whether to send a request at `now`. It replaces any earlier one.
     pub fn poll_request(&mut self, now: MonotonicTime) -> bool {
         let delay = REQUEST_BACKOFF.compute_delay(self.request_count.saturating_sub(1));
-        let is_due = (self.narrow_at).is_none_or(|time| time + WIDE_DURATION_MAX <= now)
-            && self.requested_at.is_none_or(|time| time + delay <= now);
+        let is_wide = (self.narrow_at).is_none_or(|time| time + WIDE_DURATION_MAX <= now);
+        let is_old = (self.anchor).is_some_and(|(time, _)| time + ANCHOR_AGE_MAX <= now);
+        let is_due =
+            (is_wide || is_old) && self.requested_at.is_none_or(|time| time + delay <= now);
         if is_due {
             self.requested_at = Some(now);
             self.request_count = self.request_count.saturating_add(1);

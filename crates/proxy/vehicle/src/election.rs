@@ -4,7 +4,8 @@
 //! order. It is active until [`CLAIM_DURATION`] after it *sent* a claim that has come back, and not
 //! before [`CLAIM_DURATION`] after it *received* another's. Of two claims, one is second in the broker's
 //! order. Its sender has received the first before its own, and so waits until the first has expired.
-//! That holds under any delay or pause, and needs no common clock.
+//! That holds under any delay or pause, and needs no common clock. Withholding a claim is always safe, so a
+//! proxy that reaches no gateway does that while another proxy reaches one.
 
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub struct Heartbeat {
     pub sent_at: MonotonicTime,
     /// Whether the sender is active or about to be.
     pub is_claim: bool,
+    /// Whether a gateway answers the sender.
+    pub has_gateway: bool,
 }
 
 /// The state of one proxy during one connection to the broker.
@@ -40,6 +43,8 @@ pub struct Election {
     rival_expiry: Option<MonotonicTime>,
     /// The same for the proxies to which this one yields when both claim.
     senior_expiry: MonotonicTime,
+    /// The expiry of the newest foreign heartbeat with `has_gateway`.
+    connected_rival_expiry: MonotonicTime,
     is_claiming: bool,
 }
 
@@ -52,26 +57,32 @@ impl Election {
             claim_expiry: MonotonicTime::ZERO,
             rival_expiry: None,
             senior_expiry: MonotonicTime::ZERO,
+            connected_rival_expiry: MonotonicTime::ZERO,
             is_claiming: false,
         }
     }
 
     /// Creates the heartbeat to publish at `now`.
-    pub fn create_heartbeat(&mut self, now: MonotonicTime) -> Heartbeat {
+    pub fn create_heartbeat(&mut self, now: MonotonicTime, has_gateway: bool) -> Heartbeat {
         let is_unopposed = self.rival_expiry.is_some_and(|expiry| expiry <= now);
         let has_precedence = self.is_claiming && self.senior_expiry <= now;
+        let is_eligible = has_gateway || self.connected_rival_expiry <= now;
         // A proxy that resumes after a pause must first read what it has missed.
-        self.is_claiming = self.has_echo(now) && (is_unopposed || has_precedence);
+        self.is_claiming = is_eligible && self.has_echo(now) && (is_unopposed || has_precedence);
         Heartbeat {
             instance_id: self.instance_id,
             sent_at: now,
             is_claim: self.is_claiming,
+            has_gateway,
         }
     }
 
     /// Handles a heartbeat that is not retained. Returns whether it is another proxy's claim.
     pub fn handle_heartbeat(&mut self, now: MonotonicTime, heartbeat: Heartbeat) -> bool {
         let expiry = now + CLAIM_DURATION + CLAIM_MARGIN;
+        if heartbeat.instance_id != self.instance_id && heartbeat.has_gateway {
+            self.connected_rival_expiry = expiry;
+        }
         if heartbeat.instance_id == self.instance_id && heartbeat.sent_at <= now {
             self.echoed_at = Some(heartbeat.sent_at);
             // Any claim may have preceded the subscription.

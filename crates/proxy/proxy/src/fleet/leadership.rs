@@ -31,6 +31,7 @@ pub struct Leadership {
     is_broker_trusted: Option<bool>,
     role: (Role, MonotonicTime),
     logged_role: Option<Role>,
+    has_gateway: bool,
 }
 
 impl Leadership {
@@ -44,6 +45,7 @@ impl Leadership {
             is_broker_trusted: vouching.allows_anonymous_broker.then_some(true),
             role: (Role::Unchecked, now),
             logged_role: None,
+            has_gateway: false,
         }
     }
 
@@ -54,7 +56,8 @@ impl Leadership {
     /// Fails unless this proxy is active or could take over.
     pub fn check_readiness(&self) -> Result<(), &'static str> {
         match self.role.0 {
-            Role::Active | Role::Standby => Ok(()),
+            Role::Active | Role::Standby if self.has_gateway => Ok(()),
+            Role::Active | Role::Standby => Err("no gateway answers the proxy"),
             Role::WithoutEcho => Err("the broker does not return the proxy's heartbeats in time"),
             Role::Unchecked if self.is_broker_trusted() => Err("the site has no known gateway"),
             Role::Unchecked => Err("the broker may accept anonymous clients"),
@@ -83,8 +86,10 @@ impl Leadership {
     /// Sends a heartbeat. A proxy that is not ready leaves the claim to another.
     pub fn advance_time(&mut self, client: &Client, now: MonotonicTime, is_ready: bool) {
         let is_ready = is_ready && self.is_broker_trusted();
+        self.has_gateway = self.site.has_gateway_contact(now);
         if is_ready {
-            let heartbeat = serde_json::to_vec(&self.election.create_heartbeat(now));
+            let heartbeat =
+                serde_json::to_vec(&self.election.create_heartbeat(now, self.has_gateway));
             client.publish_message(
                 self.topic.clone(),
                 heartbeat.expect("JSON represents every field"),

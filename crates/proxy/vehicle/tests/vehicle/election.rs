@@ -14,6 +14,8 @@ struct Proxy {
     downlink: VecDeque<Heartbeat>,
     /// The steps until which the uplink, the downlink and the process are stalled.
     stall_ends: [u64; 3],
+    /// The step until which no gateway answers.
+    gateway_outage_end: u64,
 }
 
 impl Proxy {
@@ -23,6 +25,7 @@ impl Proxy {
             uplink: VecDeque::new(),
             downlink: VecDeque::new(),
             stall_ends: [0; 3],
+            gateway_outage_end: 0,
         }
     }
 }
@@ -34,9 +37,9 @@ fn run_step(proxies: &mut [Proxy], step: u64) -> Vec<usize> {
     let mut published = Vec::new();
     for (index, proxy) in proxies.iter_mut().enumerate() {
         if proxy.stall_ends[2] <= step && step.is_multiple_of(5) {
-            proxy
-                .uplink
-                .push_back(proxy.election.create_heartbeat(read_clock(index)));
+            let has_gateway = proxy.gateway_outage_end <= step;
+            let heartbeat = (proxy.election).create_heartbeat(read_clock(index), has_gateway);
+            proxy.uplink.push_back(heartbeat);
         }
         if proxy.stall_ends[0] <= step {
             published.extend(proxy.uplink.drain(..));
@@ -65,13 +68,14 @@ fn run_step(proxies: &mut [Proxy], step: u64) -> Vec<usize> {
 proptest! {
     #[test]
     fn at_most_one_proxy_is_active_and_one_is_after_the_faults(
-        faults in prop::collection::vec((0..1500_u64, 0..3_usize, 0..4_usize, 1..300_u64), 0..25),
+        faults in prop::collection::vec((0..1500_u64, 0..3_usize, 0..5_usize, 1..300_u64), 0..25),
     ) {
         let mut proxies = [5, 3, 9].map(Proxy::new);
         for step in 0..3000 {
             for &(start, index, kind, duration) in faults.iter().filter(|fault| fault.0 == step) {
                 match proxies[index].stall_ends.get_mut(kind) {
                     Some(end) => *end = start + duration,
+                    None if kind == 4 => proxies[index].gateway_outage_end = start + duration,
                     None => proxies[index] = Proxy::new((duration * 10_000 + start) * 3 + index as u64),
                 }
             }
@@ -92,6 +96,24 @@ fn standby_takes_over_within_700_ms_and_stays_active_when_the_first_resumes() {
         match step {
             200..300 => assert_eq!(active, [0]),
             370.. => assert_eq!(active, [1], "step {step}"),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn proxy_without_gateways_yields_only_to_one_that_has_them() {
+    let mut proxies = [1, 2].map(Proxy::new);
+    for step in 0..1500 {
+        match step {
+            300 => proxies[0].gateway_outage_end = 900,
+            600 => proxies[1].gateway_outage_end = 1200,
+            _ => {}
+        }
+        let active = run_step(&mut proxies, step);
+        match step {
+            200..300 | 980.. => assert_eq!(active, [0], "step {step}"),
+            370..900 => assert_eq!(active, [1], "step {step}"),
             _ => {}
         }
     }

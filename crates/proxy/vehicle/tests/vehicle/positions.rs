@@ -18,6 +18,8 @@ struct Simulation {
     drift_ppm: i64,
     resolution_us: i64,
     has_clock_requests: bool,
+    /// The most by which an interval may start after the true time.
+    hidden_delay_max: Duration,
     request_count: usize,
 }
 
@@ -36,6 +38,7 @@ impl Simulation {
             drift_ppm: 0,
             resolution_us: 1000,
             has_clock_requests: true,
+            hidden_delay_max: Duration::ZERO,
             request_count: 0,
         }
     }
@@ -82,7 +85,8 @@ impl Simulation {
         let pose = self.tracker.get_pose(now.monotonic)?;
         let true_time = MonotonicTime::from_millis((pose.values.x * 1000.0).round() as u64);
         assert!(
-            (pose.interval.earliest_time..=pose.interval.latest_time).contains(&true_time),
+            (pose.interval.earliest_time - self.hidden_delay_max..=pose.interval.latest_time)
+                .contains(&true_time),
             "{pose:?}"
         );
         Ok(pose.interval.get_width().as_millis())
@@ -168,6 +172,21 @@ fn forward_step_hides_no_delay_that_begins_with_it() {
             "{width_ms:?} after {delay_ms} ms"
         );
     }
+}
+
+#[test]
+fn fast_clock_hides_a_growing_delay_only_until_the_next_request() {
+    // The clock gains 100 ppm more than the bound, and the delay grows at that rate.
+    let mut simulation = Simulation {
+        drift_ppm: 300,
+        hidden_delay_max: Duration::from_millis(51),
+        ..Simulation::new(0)
+    };
+    let results =
+        (50..36_000).map(|index| simulation.deliver_position(index * 200, 5 + index / 50, 5));
+    let results = Vec::from_iter(results);
+    assert!(results[100].is_ok());
+    assert_eq!(results.last(), Some(&Err(PositionFault::Delayed)));
 }
 
 #[test]

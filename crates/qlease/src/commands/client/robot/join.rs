@@ -198,10 +198,14 @@ async fn create_token(arguments: CreateArguments, session: &OperatorSession) -> 
     }
     let expires_at = qlease_client::format_time(file.expiry);
     let summary = json!({ "id": id, "count": arguments.count, "expires_at": expires_at });
+    let join_step = match arguments.terms.is_proxied {
+        true => "At the broker:  qlease-vda5050 OPTIONS --state-dir DIR",
+        false => "On each robot:  qlease-agent join ID",
+    };
     session.output.print_outcome(&summary, || {
         format!(
             "Created join token {id} for at most {robots}, until {expires_at}.\n\
-             On each robot:  qlease-agent join ID --token-file {path}\n\
+             {join_step} --token-file {path}\n\
              Then here:      qlease robot approve --token-file {path}",
             robots = format_count(arguments.count as usize, "robot"),
             path = path.display()
