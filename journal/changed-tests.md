@@ -56,7 +56,6 @@ Another model that wrote none of the product read every changed or removed line 
 | The backlog of a replica without filters (`filters.rs`) | An expected failure | The suspension is required | Justified: only a replica of 0.3.0 or a faulty one lacks them. |
 | A proxied vehicle whose grant ends | Is not paused | Is paused, and not early | A change of the design. |
 | `r2_receipt_delay_starts_after_the_overlap_between_distant_replicas` | 2,200 to 2,350 ms under random delays and clocks; it once gave 2,198 | 2,345 to 2,350 ms, and both runs must be delayed | Stricter, and written by this reader. Fixed delays and clocks alone gave 2,149 to 2,349 ms, and a restart before the measurement gives 2,349 on 100 of 100 seeds. |
-| Leases for 80% of the time in `test_admission.py` | Required | An expected failure when missed | **Weaker.** It had 69, 31 and 24% in three of five runs, so [the bug is open again](bugs/narrow-downlink-ends-all-leases.md). |
 | A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
 | A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
 
@@ -74,8 +73,8 @@ A model that wrote none of the first three changes read and ran them.
 ## Restored
 
 - The restart of a site's only gateway passes at round trips of 40, 60 and 100 ms, and false echoes pass on 20 of 20 seeds.
-- `test_admission.py` runs. It first waits for hash chains that outlast its measurement, because
-  [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). `narrow_downlink.rs` tests that case.
+- `test_admission.py` requires leases for 80% of the time again. It first waits for hash chains that outlast its measurement, and now also until the agents hold them, because
+  [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). Its limit, windows and workload are unchanged. A second test starts with six certificates outstanding.
 - A stopped simulated robot keeps only the grant table and the preview of the agent's last periodic write, and downloads later previews with the
   agent's code. It notices another access point at the agent's next poll, and none in `private-5g`. Its first boot follows a clean shutdown.
 - Two replicas that withhold an epoch change delay it by at most 300 ms, also if the gateway [missed the closings](bugs/withheld-epoch-change-delays-leases.md).

@@ -6,4 +6,4 @@
 - **Cause:** A rotation costs each robot two more exchanges, and a replacement 37 kB.
 - **Partial fix:** [The preview of a rotation, and slower retries](../epoch-preview.md). Before them, the site never recovered.
   With large fragments a rotation ends no lease. A replacement downloads only the closings and the new keys, and ends them for 7.5 to 7.9 s on three seeds.
-- **Test:** None in CI, because it needs real time. `qlease-chaos run scenarios/radio/rotation.toml` shows it.
+- **Test:** `replacement_on_a_tenth_of_the_radio_ends_no_lease` in `testing/chaos/tests/scenarios/stall_recovery.rs`, an expected failure.

@@ -2,8 +2,9 @@
 
 import re
 import time
+from collections.abc import Sequence
 
-from .harness import Cluster, expect_known_bug, wait_until
+from .harness import Agent, Cluster, wait_until
 from .harness.agent import wait_for_full_speed
 from .harness.network import limit_uplink
 from .harness.process import run_command
@@ -29,6 +30,23 @@ def wait_for_chain(cluster: Cluster, duration_s: float) -> None:
     wait_until(has_long_chain, "new hash chains", interval_s=1)
 
 
+def wait_for_renewals(agents: Sequence[Agent]) -> None:
+    """Waits until each of `agents` has a lease that was issued after this call."""
+    deadline_us = (time.clock_gettime(time.CLOCK_BOOTTIME) + LEASE_DURATION_S) * 1e6
+    wait_until(
+        lambda: all(
+            agent.get_status()["motion"]["valid_until_us"] > deadline_us for agent in agents
+        ),
+        "all agents have renewed",
+    )
+
+
+def limit_downlink(port: int) -> None:
+    """The replies need about 45 kbit/s with proofs, and 12 without. The queue holds 500 ms."""
+    limit_uplink(24, f"ip sport {port} 0xffff")
+    run_command("tc qdisc replace dev lo parent 1:1 bfifo limit 1500")
+
+
 def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
     (gateway,) = cluster.start_gateways(1)
     agents = cluster.start_agents(*(f"amr-{index}" for index in range(AGENT_COUNT)))
@@ -48,15 +66,26 @@ def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
 
     # New chains need 43 kB of certificates within a lease, which no policy can send at this rate.
     wait_for_chain(cluster, 22)
-    # The replies need about 45 kbit/s with proofs, and 12 without. The queue holds 500 ms.
-    limit_uplink(24, f"ip sport {gateway.port} 0xffff")
-    run_command("tc qdisc replace dev lo parent 1:1 bfifo limit 1500")
+    wait_for_renewals(agents)
+    limit_downlink(gateway.port)
     measure_percentages()
     lease_percent, full_speed_percent = measure_percentages()
     assert full_speed_percent < 80
     run_command("tc qdisc del dev lo root")
     wait_for_full_speed(agents)
-    # The bug occurs only in some runs.
-    if lease_percent < 80:
-        with expect_known_bug("narrow-downlink-ends-all-leases"):
-            assert lease_percent >= 80
+    assert lease_percent >= 80
+
+
+def test_outstanding_certificates_pass_the_limit(cluster: Cluster) -> None:
+    """The gateway sends a certificate's fragments as one buffer, which exceeds the queue."""
+    (gateway,) = cluster.start_gateways(1)
+    agents = cluster.start_agents(*(f"amr-{index}" for index in range(6)))
+    wait_for_full_speed(agents)
+    site_version = max(agent.get_status()["site_version"] for agent in agents)
+    limit_downlink(gateway.port)
+    cluster.enrol_agents("amr-new")
+
+    def has_certificate(agent: Agent) -> bool:
+        return bool(agent.get_status()["site_version"] > site_version)
+
+    wait_until(lambda: all(map(has_certificate, agents)), "all have the new certificate", 120)

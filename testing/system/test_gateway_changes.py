@@ -137,10 +137,11 @@ def test_unwritable_site_file_is_reported_and_written_later(cluster: Cluster) ->
     )
 
 
-def test_long_round_trip_ends_no_trust(site: Cluster) -> None:
+@pytest.mark.parametrize("jitter_s", [0, 0.04])
+def test_long_round_trip_ends_no_trust(site: Cluster, jitter_s: float) -> None:
     proxy = UdpProxy(site.sandbox, *(gateway.port for gateway in site.gateways))
     agents = start_fleet(site, 4)
-    proxy.round_trip_s = 0.3
+    proxy.round_trip_s, proxy.jitter_s = 0.3, jitter_s
     assert sum(lacks_key_proof(agents) for _ in range(1000)) <= 60
 
 

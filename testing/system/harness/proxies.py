@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import random
 import select
 import socket
 import threading
@@ -71,13 +72,13 @@ class TcpProxy:
 class UdpProxy:
     """Intercepts the datagrams to `ports`, and adds half of `round_trip_s` in each direction.
 
-    A subclass can override `filter_datagram`.
+    Each datagram also waits for a random time of up to `jitter_s`. A subclass can override `filter_datagram`.
     """
 
     IP = "127.0.0.5"
 
     def __init__(self, sandbox: Sandbox, *ports: int) -> None:
-        self.round_trip_s = 0.0
+        self.round_trip_s = self.jitter_s = 0.0
         self.listeners = {self.bind_socket(port): port for port in ports}
         run_command(
             "nft",
@@ -116,7 +117,8 @@ class UdpProxy:
                         routes[upstreams[route]] = route
                     sender, destination = upstreams[route], ("127.0.0.1", self.listeners[receiver])
                 if (filtered := self.filter_datagram(payload, receiver in routes)) is not None:
-                    send_time = time.monotonic() + self.round_trip_s / 2
+                    delay_s = self.round_trip_s / 2 + random.uniform(0, self.jitter_s)
+                    send_time = time.monotonic() + delay_s
                     entry = (send_time, next(sequence), sender, filtered, destination)
                     heapq.heappush(queue, entry)
             while queue and queue[0][0] <= time.monotonic():

@@ -37,6 +37,11 @@ impl SourcePort {
     /// with a free one, because a firewall may admit no other.
     pub fn poll_address(&mut self, robot: &Robot, now: MonotonicTime) -> Option<SocketAddr> {
         let reason = match robot.get_motion_mode(now) {
+            // A full queue drops replies too, and another port would need another cookie.
+            MotionMode::Conservative {
+                reason: ConservativeReason::GatewayUnreachable,
+                ..
+            } if robot.has_radio_overload(now) => Some(ConservativeReason::RenewalLate),
             MotionMode::Conservative { reason, .. } => Some(reason),
             MotionMode::Normal { .. } => None,
         };

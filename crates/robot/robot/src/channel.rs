@@ -158,10 +158,6 @@ impl Channel {
         request: Request,
     ) -> Option<Request> {
         let (link, class) = (&mut self.links[gateway], TrafficClass::Renewal);
-        // The other gateway may be dead, although its session is still confirmed.
-        if self.traffic.is_retrying() {
-            link.session.advance_hello(now);
-        }
         if !link.session.record_request(now) {
             let payload = codec::encode(&RobotMessage::Request(request));
             outbox.push_transmit(link.address, payload, class);

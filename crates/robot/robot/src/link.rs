@@ -74,7 +74,8 @@ pub(crate) struct LinkSession {
 }
 
 /// An unauthenticated reply has claimed that the gateway lacks the session. Any host can forge that and
-/// the next welcome, so the robot keeps the key unless [`SESSION_SILENCE_COUNT`] checks get no reply.
+/// the next welcome, so the robot keeps the key unless its checks get no reply:
+/// [`SESSION_SILENCE_COUNT`] of them, or one if the hello can wait.
 #[derive(Debug)]
 struct PendingClose {
     check_count: u32,
@@ -161,6 +162,16 @@ impl LinkSession {
 
     pub(crate) fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Returns whether the robot has had a session with this gateway since its own start.
+    pub(crate) fn has_had_key(&self) -> bool {
+        self.pinned_key.is_some()
+    }
+
+    /// Returns whether the gateway has claimed to lack the robot's earlier session, and has not opened another.
+    pub(crate) fn is_lost(&self) -> bool {
+        self.has_had_key() && (self.key.is_none() || self.pending_close.is_some())
     }
 
     pub(crate) fn get_key(&self) -> Option<&SessionKey> {
@@ -293,6 +304,9 @@ impl LinkSession {
     pub(crate) fn advance_hello(&mut self, now: MonotonicTime) {
         let time = now.max(self.retry_time);
         if let Some(pending_close) = &mut self.pending_close {
+            if self.due_time == pending_close.hello_time {
+                self.due_time = self.due_time.min(time);
+            }
             pending_close.hello_time = pending_close.hello_time.min(time);
         } else if self.key.is_none() && self.pinned_key.is_some() {
             self.due_time = self.due_time.min(time);
@@ -318,6 +332,12 @@ impl LinkSession {
             return is_idle.then_some(SessionStep::Sync(SyncKind::Extra));
         }
         if let Some(pending_close) = &mut self.pending_close {
+            // While another gateway serves the robot, its hello is the next check.
+            if pending_close.check_count == 1 && pending_close.hello_time > now + check_timeout {
+                self.due_time = pending_close.hello_time;
+                pending_close.check_count = SESSION_SILENCE_COUNT;
+                return None;
+            }
             if pending_close.check_count == SESSION_SILENCE_COUNT {
                 self.due_time = pending_close.hello_time;
                 (self.key, self.pending_close) = (None, None);

@@ -93,6 +93,8 @@ pub(crate) const SILENCE_DELAY_INITIAL: Duration = Duration::from_secs(9);
 pub(crate) const OVERLOAD_REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// The delay that a robot's own round trip must support before it sheds on one gateway's word.
 pub(crate) const OVERLOAD_SUPPORT_MIN: Duration = Duration::from_millis(120);
+/// From this delay of its own it sheds extra syncs until the next gateway answers, whatever that has said before.
+pub(crate) const OWN_QUEUE_DELAY_MIN: Duration = Duration::from_millis(80);
 /// How often a gateway may fail to answer before the robot does without its confirmation.
 pub(crate) const OVERLOAD_QUERY_COUNT_MAX: u32 = 2;
 /// While proofs are shed, each failed request after this many lets a robot skip one more scheduled renewal.
@@ -153,6 +155,8 @@ pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
 pub(crate) const REPLY_TIMEOUT_MAX: Duration = Duration::from_millis(600);
 /// The longest pause between the datagrams of one reply. A queue delays them all alike.
 pub(crate) const REORDER_TIMEOUT: Duration = Duration::from_millis(20);
+/// That pause, and the longer ones after repairs that yield only a summary.
+pub(crate) const REPAIR_BACKOFF: Backoff = Backoff::new(REORDER_TIMEOUT, Duration::from_secs(1));
 /// How often a request for missing fragments is repeated without a reply.
 pub(crate) const REPAIR_RETRY_COUNT: u32 = 3;
 /// Half of the renewal budget, which leaves the other half for a download from another gateway.
@@ -173,6 +177,10 @@ pub(crate) const STALL_REFUSAL_COUNT: u32 = 4;
 /// Spreads their downloads at the end of the stall, on an idle channel, unless a gateway advises less. It
 /// is the airtime of 300 certificates.
 pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(300);
+/// About the ratio of a download's airtime to that of the small delivery that announces it.
+pub(crate) const BACKLOG_DELAY_FACTOR: u32 = 9;
+/// Extra syncs wait this many times as long as the download, so that they follow those of other robots too.
+pub(crate) const BACKLOG_END_FACTOR: u32 = 2;
 
 // Sessions.
 
@@ -181,9 +189,14 @@ pub(crate) const RECOVERY_SPREAD: Duration = Duration::from_millis(300);
 pub(crate) const IDLE_SESSION_INTERVAL: Duration = Duration::from_millis(3600);
 /// The timeouts of the handshake.
 pub(crate) const HANDSHAKE_BACKOFF: Backoff =
-    Backoff::new(Duration::from_millis(150), HELLO_SPREAD);
-/// Spreads the hellos after a gateway's restart.
-pub(crate) const HELLO_SPREAD: Duration = Duration::from_secs(2);
+    Backoff::new(Duration::from_millis(150), Duration::from_secs(2));
+/// Spreads the hellos after a gateway's restart. Their handshakes then take about 12% of a tenth of the channel.
+pub(crate) const HELLO_SPREAD: Duration = Duration::from_secs(6);
+/// After this time every robot has noticed a gateway's restart, and sent its hello.
+pub(crate) const REOPENING_DURATION: Duration =
+    HELLO_SPREAD.saturating_add(IDLE_SESSION_INTERVAL.saturating_mul(2));
+/// Two gateways that a robot finds restarted within this time may have restarted in either order.
+pub(crate) const SHARED_RESTART_DURATION: Duration = Duration::from_millis(1500);
 /// The least time from the first check of a session to its closure. Key proofs expire meanwhile, so the
 /// checks overlap if the round trip is long.
 pub(crate) const SESSION_CHECK_DURATION_MIN: Duration = Duration::from_millis(90);

@@ -165,6 +165,14 @@ impl RenewalClient {
             .any(|transfer| now >= transfer.get_start_time() + 2 * BACKUP_DELAY)
     }
 
+    /// Returns whether no gateway has served a lease that has been due for longer than a failover.
+    pub(crate) fn is_stalled(&self, now: MonotonicTime) -> bool {
+        let mut transfers = self.transfers.iter();
+        transfers.any(|transfer| {
+            is_lease_transfer(transfer) && now >= transfer.get_start_time() + 2 * BACKUP_DELAY
+        })
+    }
+
     /// Returns whether every gateway says that the robot has no grant.
     #[cfg(feature = "udp")]
     pub(crate) fn is_grant_denied(&self) -> bool {

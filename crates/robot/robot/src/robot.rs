@@ -13,7 +13,7 @@ use core::net::SocketAddr;
 use core::time::Duration;
 
 use qlease_core::radio::GatewayMessage;
-use qlease_core::session::{AccessPointId, HandshakeReply};
+use qlease_core::session::{AccessPointId, HandshakeReply, Shedding};
 use qlease_core::status::LimitCause;
 use qlease_core::{
     ClockReading, DatagramType, Digest, Grant, Lease, MonotonicTime, RobotId, SiteId, SiteVersion,
@@ -25,6 +25,7 @@ use self::sync::SyncState;
 use crate::config::check_gateway_limit;
 use crate::event::Outbox;
 use crate::peer::{PeerContext, PeerSet};
+use crate::policy::OVERLOAD_REPORT_LIFETIME;
 use crate::renewal::{LeaseChange, RenewalClient};
 use crate::reporter::StatusReporter;
 use crate::view::SiteView;
@@ -151,9 +152,12 @@ impl Robot {
         self.renewal.is_delayed(now)
     }
 
-    /// Returns whether a gateway has reported an overload of the radio in the last 10 s.
+    /// Returns whether a gateway has reported an overload of the radio in the last 10 s. If the robot sheds
+    /// its proofs, that time is 30 s, because it skips renewals and so gets no advice.
     pub fn has_radio_overload(&self, now: MonotonicTime) -> bool {
-        self.renewal.channel.traffic.has_recent_overload(now)
+        let traffic = &self.renewal.channel.traffic;
+        let is_paced = traffic.get_shedding() >= Shedding::Proofs;
+        traffic.has_recent_overload(now - 2 * OVERLOAD_REPORT_LIFETIME * is_paced.into())
     }
 
     /// Sets whether status reports tell operators that the application ignores the speed limit. It

@@ -6,6 +6,7 @@
 //! leaves it once another has had clearly fewer misses. `docs/protocol/airtime.md` explains the policy.
 
 mod advice;
+mod backlog;
 
 use core::time::Duration;
 
@@ -14,6 +15,7 @@ use qlease_core::rate_limit::TokenBucket;
 use qlease_core::session::{AccessPointId, QueueDelay, Shedding};
 use smallvec::SmallVec;
 
+use self::backlog::Backlog;
 use crate::mapping::GatewayMapping;
 use crate::policy::{
     AVOIDED_MISS_COUNT, AVOIDED_PERIOD_COUNT, BASE_ROUND_TRIP_GROWTH, COPY_PERIOD_COUNTS,
@@ -36,8 +38,12 @@ struct GatewayEstimate {
     queue_delay: Duration,
     /// Until when the gateway's advice confirms an overload that another reports.
     overloaded_until: MonotonicTime,
+    /// Whether its latest advice also confirms the shedding of proofs.
+    sheds_proofs: bool,
     /// Until when its advice contradicts one.
     has_room_until: MonotonicTime,
+    /// When the robot last reopened its session after the gateway's restart.
+    reopened_at: Option<MonotonicTime>,
     /// How often the robot has turned to the gateway for that since its last advice.
     unanswered_query_count: u32,
     /// After a request without a reply, how many it must answer before it gets the usual timeouts again.
@@ -69,6 +75,7 @@ pub(crate) struct TrafficControl {
     /// The part of the gateways' advice that the robot follows.
     shedding: Shedding,
     queue_delay: Duration,
+    pub(crate) backlog: Backlog,
     outage_margin: Duration,
     /// The outage after which the robot sends only its scheduled syncs.
     silence_delay: Duration,
@@ -93,6 +100,7 @@ impl TrafficControl {
             access_point: AccessPointId::default(),
             shedding: Shedding::Nothing,
             queue_delay: Duration::ZERO,
+            backlog: Backlog::default(),
             outage_margin: Duration::ZERO,
             silence_delay: SILENCE_DELAY_INITIAL,
             unanswered_since: None,
@@ -131,6 +139,21 @@ impl TrafficControl {
         }
         self.open_gateways = gateways;
         true
+    }
+
+    /// Records that the robot has reopened its session after a restart of `gateway`.
+    pub(crate) fn record_reopening(&mut self, now: MonotonicTime, gateway: usize) {
+        self.estimates[gateway].reopened_at = Some(now);
+    }
+
+    /// Returns whether that was less than `duration` ago.
+    pub(crate) fn has_reopened(
+        &self,
+        now: MonotonicTime,
+        gateway: usize,
+        duration: Duration,
+    ) -> bool {
+        (self.estimates[gateway].reopened_at).is_some_and(|time| now < time + duration)
     }
 
     /// Keeps the primary until `time`, if the robot would return to the restarted `gateway` now.
@@ -290,6 +313,11 @@ impl TrafficControl {
         }
     }
 
+    /// Records that the latest round trip to `gateway` was the first after an outage or a stall.
+    pub(crate) fn record_backlog(&mut self, now: MonotonicTime, gateway: usize) {
+        (self.backlog).record_delay(now, self.estimates[gateway].queue_delay);
+    }
+
     /// Records a request that every gateway answers.
     pub(crate) fn record_request(&mut self, now: MonotonicTime) {
         self.unanswered_since.get_or_insert(now);
@@ -307,7 +335,7 @@ impl TrafficControl {
     }
 
     /// Returns whether a request and its retry are both unanswered.
-    pub(crate) fn is_retrying(&self) -> bool {
+    fn is_retrying(&self) -> bool {
         self.unanswered_count > 1
     }
 
@@ -392,17 +420,17 @@ impl TrafficControl {
     ) -> Duration {
         let policy = self.get_retry_policy();
         let round_trip = self.get_round_trip(gateway);
-        let first_reply_delay = round_trip * 3 / 2 + self.queue_delay;
+        let queue_delay = self.queue_delay.max(self.backlog.get_queue_delay(now));
+        let first_reply_delay = round_trip * 3 / 2 + queue_delay;
         let reply_delay = match timeout_count {
             0 => first_reply_delay,
-            _ => (round_trip / 3).max(self.queue_delay),
+            _ => (round_trip / 3).max(queue_delay),
         };
         let elapsed = now.saturating_duration_since(self.unanswered_since.unwrap_or(now));
         let interval = policy.compute_interval(elapsed, timeout_count);
         // The advice is a period old, and a busy channel's queue can have grown meanwhile.
-        let growth = self
-            .queue_delay
-            .mul_f32(policy.queue_growth_factor * (4.0 * timeout_count as f32 + 1.0));
+        let growth =
+            queue_delay.mul_f32(policy.queue_growth_factor * (4.0 * timeout_count as f32 + 1.0));
         let timeout = (interval + growth).max(reply_delay).min(REPLY_TIMEOUT_MAX);
         // It may be dead, and must not delay the request to the next gateway.
         match self.estimates[gateway].probation_count > 0 {

@@ -264,6 +264,10 @@ impl Transfer {
         let (progress, round_trip) = source.handle_reply(now, message)?;
         if let Some(round_trip) = round_trip.filter(|_| !has_echo) {
             channel.traffic.record_round_trip(gateway, round_trip);
+            // After a restart of all gateways, no robot gets advice.
+            if channel.links.iter().all(|link| link.session.is_lost()) {
+                channel.traffic.record_backlog(now, gateway);
+            }
         }
         self.unanswered_count = 0;
         let has_object = matches!(progress, Progress::Partial | Progress::Available);
@@ -275,7 +279,14 @@ impl Transfer {
             Progress::Complete(object) => return Some(Outcome::Complete(object)),
             // The retry goes to the next gateway, so that a faulty one cannot defer the robot.
             Progress::Partial | Progress::Available if is_deferred && !self.is_optional => {}
-            Progress::Partial => self.schedule_download(gateway, now + REORDER_TIMEOUT),
+            Progress::Partial => {
+                let time = now
+                    + match self.query {
+                        Query::Lease(_) => source.compute_repair_delay(),
+                        _ => REORDER_TIMEOUT,
+                    };
+                self.schedule_download(gateway, time);
+            }
             Progress::Available if self.is_optional => return Some(Outcome::Skipped),
             Progress::Available => {
                 let time = self.compute_download_time(now, channel, gateway);
@@ -345,6 +356,10 @@ impl Transfer {
         (channel.traffic).record_response(first, self.sources[first].has_replied);
         if gateway != first {
             channel.traffic.record_response(gateway, true);
+            // The first may be dead, although its session is still confirmed. In a queue it replies first.
+            if !self.sources[first].has_replied || self.sources[first].has_failed() {
+                channel.links[gateway].session.advance_hello(now);
+            }
         }
         match (gateway == first, self.sources[gateway].has_failed()) {
             // Both gateways have waited for the replicas.
@@ -452,12 +467,16 @@ impl Transfer {
                 + first_duration
                 + SECOND_DOWNLOAD_ROUND_TRIP_COUNT * source.latest_round_trip;
         }
+        let earliest = now.max(channel.traffic.backlog.get_download_time());
         if !source.is_in_stall() {
-            return now;
+            if earliest > now {
+                self.backup_at = self.backup_at.max(earliest + BACKUP_DELAY);
+            }
+            return earliest;
         }
         // The whole site downloads this certificate. Other gateways are asked again only if that fails.
         let spread = (channel.traffic.compute_recovery_spread()).min(self.download_spread_max);
-        let sample_time = || now + channel.sample_delay(spread);
+        let sample_time = || earliest + channel.sample_delay(spread);
         let start = now.max(*self.recovery_at.get_or_insert_with(sample_time));
         for other in &mut self.sources {
             other.not_before = other.not_before.max(start + BACKUP_DELAY);

@@ -71,13 +71,40 @@ fn gateway_that_dies_on_a_tenth_of_the_radio_causes_no_storm() {
 
 #[test]
 #[ignore = "takes over 10 s"]
-#[should_panic(expected = "known bug fault-on-a-tenth-causes-overload")]
 fn gateway_that_restarts_on_a_tenth_of_the_radio_causes_no_storm() {
     for report in run_on_a_tenth(
         "kind = 'kill', gateways = [{ index = 0 }], duration_s = 1",
         50,
     ) {
-        let limits = [("limited_percent", 0.5)];
+        report.assert_at_most("limited_percent", 0.5);
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+#[should_panic(expected = "known bug fault-on-a-tenth-causes-overload")]
+fn restart_of_both_gateways_on_a_tenth_of_the_radio_causes_no_storm() {
+    let fault = "kind = 'kill', gateways = [{ index = 0 }, { index = 1 }], duration_s = 1";
+    for report in run_on_a_tenth(fault, 50) {
+        // 5 s of the 24, which the handshakes and certificates need.
+        let limits = [("limited_percent", 21.0)];
         assert_targets("fault-on-a-tenth-causes-overload", &report, &limits);
     }
+}
+
+/// The replacement needs real time. Its closings alone take 2.3 s of the channel.
+#[test]
+#[ignore = "takes half a minute"]
+#[should_panic(expected = "known bug epoch-change-ends-leases-on-a-full-radio")]
+fn replacement_on_a_tenth_of_the_radio_ends_no_lease() {
+    let overrides = "duration_s = 20
+        sites = [{ name = 'a', robot_count = 80, zone_count = 5 }]
+        windows = [{ name = 'replacement', from_s = 2, to_s = 20 }]
+        faults = [
+          { at_s = 0, kind = 'limit_radio', capacity_percent = 10 },
+          { at_s = 2, duration_s = 1, kind = 'replace', replicas = [3] },
+        ]";
+    let report = Scenario::read_file("radio/rotation", overrides).run_without_violation();
+    let limits = [("windows/replacement/conservative_percent", 0.1)];
+    assert_targets("epoch-change-ends-leases-on-a-full-radio", &report, &limits);
 }

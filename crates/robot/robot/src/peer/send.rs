@@ -103,6 +103,11 @@ impl PeerSet {
                 self.extra_syncs[gateway].due_at = MonotonicTime::MAX;
                 continue;
             }
+            let backlog_end_time = context.traffic.backlog.get_end_time();
+            if now < backlog_end_time {
+                self.extra_syncs[gateway].not_before = backlog_end_time;
+                continue;
+            }
             let outbound = self.collect_proofs(context, gateway, ProofScope::Urgent);
             if outbound.set.is_some() || !outbound.items.is_empty() {
                 return Some((gateway, outbound));

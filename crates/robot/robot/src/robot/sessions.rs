@@ -13,7 +13,9 @@ use super::Robot;
 use crate::channel::{Channel, GatewayPin};
 use crate::event::TrafficClass;
 use crate::link::{GatewayLink, SessionStep};
-use crate::policy::{HELLO_SPREAD, IDLE_SESSION_INTERVAL};
+use crate::policy::{
+    HELLO_SPREAD, IDLE_SESSION_INTERVAL, REOPENING_DURATION, SHARED_RESTART_DURATION,
+};
 use crate::traffic::GatewayIndexes;
 
 impl Robot {
@@ -86,6 +88,7 @@ impl Robot {
                 tag,
             } => {
                 *cookie = welcome.cookie;
+                let has_restarted = session.has_had_key();
                 let had_unpinned_key = session.has_unpinned_key();
                 let is_opened = session.handle_welcome(now, welcome, tag, || {
                     SessionKey::new(&self.key.decapsulate_secret(ciphertext))
@@ -93,16 +96,22 @@ impl Robot {
                 if had_unpinned_key && !session.has_unpinned_key() {
                     self.peers.reset_notice_source(gateway);
                 }
-                // A restarted gateway introduces no robot that has yet to open a session with it.
-                if self.peers.pose_clock.has_pose(now) {
-                    let traffic = &mut self.renewal.channel.traffic;
-                    traffic.defer_return(gateway, now + 2 * IDLE_SESSION_INTERVAL + HELLO_SPREAD);
+                // A restarted gateway lacks the proofs and poses of robots that have yet to open a session with it.
+                let traffic = &mut self.renewal.channel.traffic;
+                if is_opened && has_restarted {
+                    traffic.record_reopening(now, gateway);
+                }
+                if has_restarted || self.peers.pose_clock.has_pose(now) {
+                    traffic.defer_return(gateway, now + REOPENING_DURATION);
                 }
                 if is_opened {
                     self.repeat_lost_sync(now, gateway);
                 }
             }
-            HandshakeReply::UnknownSession { .. } => self.begin_session_close(now, gateway),
+            HandshakeReply::UnknownSession { .. } => {
+                self.begin_session_close(now, gateway);
+                self.send_early_hello(now, gateway);
+            }
         }
     }
 
@@ -119,6 +128,10 @@ impl Robot {
         self.schedule_start(now, reply);
         if self.renewal.channel.links[gateway].handle_cookie(now, reply) {
             self.begin_session_close(now, gateway);
+            // A robot without a lease changes its source port, which also invalidates the cookie.
+            if self.get_motion_mode(now).is_normal() {
+                self.send_early_hello(now, gateway);
+            }
         }
     }
 
@@ -161,19 +174,30 @@ impl Robot {
     }
 
     /// After a restart the whole site closes its sessions at once, so a robot that has another gateway
-    /// delays its hello.
+    /// delays its hello. If that has restarted too, delays would leave neighbours without a common gateway.
     fn begin_session_close(&mut self, now: MonotonicTime, gateway: usize) {
         let channel = &mut self.renewal.channel;
-        let mut links = channel.links.iter().enumerate();
-        let hello_time =
-            if links.any(|(index, link)| index != gateway && link.session.is_confirmed()) {
-                now + channel.sample_delay(HELLO_SPREAD)
-            } else {
-                now
-            };
-        let is_only_gateway = channel.links.len() == 1;
-        let session = &mut channel.links[gateway].session;
-        session.begin_close(now, hello_time);
+        let has_other_gateway = channel.links.iter().enumerate().any(|(index, link)| {
+            index != gateway
+                && link.session.is_confirmed()
+                && !channel
+                    .traffic
+                    .has_reopened(now, index, SHARED_RESTART_DURATION)
+        });
+        let hello_time = now + channel.sample_delay(HELLO_SPREAD * has_other_gateway.into());
+        channel.links[gateway].session.begin_close(now, hello_time);
+        if !has_other_gateway {
+            for link in &mut channel.links {
+                link.session.advance_hello(now);
+            }
+        }
+    }
+
+    /// Sends a hello beside the checks of the session with `gateway`, if the robot cannot wait for them.
+    fn send_early_hello(&mut self, now: MonotonicTime, gateway: usize) {
+        let links = &mut self.renewal.channel.links;
+        let is_only_gateway = links.len() == 1;
+        let session = &mut links[gateway].session;
         // Until the checks have failed, only a welcome under the pinned key counts.
         if (is_only_gateway || session.has_unpinned_key()) && session.try_repeat_hello(now) {
             self.send_hello(gateway);

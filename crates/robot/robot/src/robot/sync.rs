@@ -24,6 +24,9 @@ use crate::traffic::GatewayIndexes;
 /// Covers the rounding of timestamps.
 const ECHO_TOLERANCE: Duration = Duration::from_millis(1);
 
+/// No difference of the clocks' rates puts an echo this far in the future.
+const ECHO_LEAD_MAX: Duration = Duration::from_millis(100);
+
 /// What the robot remembers between syncs.
 #[derive(Debug, Default)]
 pub(super) struct SyncState {
@@ -131,6 +134,9 @@ impl Robot {
             .ok_or(DatagramError::UnknownSession)?;
         let reply = decode_unverified_reply(datagram);
         let ends_outage = self.renewal.channel.traffic.is_in_outage();
+        if let Ok(SessionReply::Delivery(delivery)) = &reply {
+            self.record_round_trip(now.monotonic, gateway, delivery);
+        }
         // A push can pass a full queue that drops every request.
         if !matches!(&reply, Ok(SessionReply::Delivery(delivery)) if is_push_from_peers(delivery)) {
             self.record_gateway_reply(now.monotonic);
@@ -166,6 +172,24 @@ impl Robot {
         Ok(())
     }
 
+    /// Takes the sample of `delivery`, if it has an echo.
+    fn record_round_trip(&mut self, now: MonotonicTime, gateway: usize, delivery: &Delivery) {
+        let earliest_false_echo = RelayTimestamp::new(now + ECHO_LEAD_MAX);
+        if (delivery.echo).is_some_and(|echo| earliest_false_echo.compute_age_at(echo).is_some()) {
+            return self.renewal.channel.traffic.record_fault(gateway);
+        }
+        let Some(round_trip) = delivery.echo.and_then(|echo| echo.compute_age(now)) else {
+            return;
+        };
+        let is_push = |item: &_| matches!(item, DeliveryItem::ChainValues { .. });
+        let ends_stall = delivery.items.iter().any(is_push) && self.renewal.is_stalled(now);
+        let traffic = &mut self.renewal.channel.traffic;
+        traffic.record_round_trip(gateway, round_trip);
+        if ends_stall || traffic.is_unreachable(now) {
+            traffic.record_backlog(now, gateway);
+        }
+    }
+
     fn handle_delivery(
         &mut self,
         clocks: ClockReading,
@@ -175,12 +199,6 @@ impl Robot {
     ) -> Result<(), ObjectError> {
         let now = clocks.monotonic;
         let round_trip = delivery.echo.and_then(|echo| echo.compute_age(now));
-        if let Some(round_trip) = round_trip {
-            self.renewal
-                .channel
-                .traffic
-                .record_round_trip(gateway, round_trip);
-        }
         let (mut schedule, mut lease_reply) = (None, None);
         for item in delivery.items {
             match item {
@@ -240,13 +258,14 @@ impl Robot {
             }
             return Ok(());
         };
-        let schedule = schedule.unwrap_or_default();
+        let (schedule, mut has_false_echo) = (schedule.unwrap_or_default(), false);
         if let Some(sent_at) = self.renewal.acknowledge_sync(gateway, &message) {
             self.reporter.handle_acknowledgement(now);
             let traffic = &mut self.renewal.channel.traffic;
             // An echo from before that sync is false, and would make the robot wait for its peers.
             let elapsed = now.saturating_duration_since(sent_at);
-            if round_trip > Some(elapsed + ECHO_TOLERANCE) {
+            has_false_echo = round_trip > Some(elapsed + ECHO_TOLERANCE);
+            if has_false_echo {
                 traffic.record_fault(gateway);
             }
             if gateway == traffic.get_primary() {
@@ -254,7 +273,10 @@ impl Robot {
                 self.renewal.shift_syncs(now, schedule.shift_ms);
             }
         }
-        self.follow_advice(now, gateway, schedule.radio);
+        // The false round trip would support any advice.
+        if !has_false_echo {
+            self.follow_advice(now, gateway, schedule.radio);
+        }
         self.handle_object_reply(clocks, message)
     }
 

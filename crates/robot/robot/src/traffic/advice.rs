@@ -14,7 +14,8 @@ use qlease_core::timing::RENEWAL_BUDGET;
 use super::TrafficControl;
 use crate::policy::{
     IDLE_ROUND_TRIP_MAX, OUTAGE_MARGIN_MAX, OVERLOAD_QUERY_COUNT_MAX, OVERLOAD_REPORT_LIFETIME,
-    OVERLOAD_SUPPORT_MIN, RECOVERY_SPREAD, SILENCE_DURATION,
+    OVERLOAD_SUPPORT_MIN, OWN_QUEUE_DELAY_MIN, RECOVERY_SPREAD, REOPENING_DURATION,
+    SILENCE_DURATION,
 };
 
 impl TrafficControl {
@@ -64,12 +65,19 @@ impl TrafficControl {
         if is_overloaded {
             estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
         }
+        let sheds_proofs = advice.shedding >= Shedding::FarProofs;
+        estimate.sheds_proofs = sheds_proofs;
         if gateway != self.get_primary() {
             self.shedding = self.shedding.min(advice.shedding);
             return self.raise_queue_delay(now, gateway, advice.queue_delay);
         }
         let mut others = self.open_gateways.iter().copied();
-        let unasked = others.find(|&other| now >= self.estimates[other].overloaded_until);
+        // A restarted gateway has too few samples to answer, and lacks proofs.
+        let unasked = others.find(|&other| {
+            let estimate = &self.estimates[other];
+            (now >= estimate.overloaded_until || sheds_proofs && !estimate.sheds_proofs)
+                && !self.has_reopened(now, other, REOPENING_DURATION)
+        });
         let previous = self.shedding;
         (self.shedding, self.queue_delay) = (advice.shedding, queue_delay);
         if is_overloaded && unasked.is_none() {
@@ -85,8 +93,12 @@ impl TrafficControl {
             estimate.unanswered_query_count += 1;
             if estimate.unanswered_query_count > OVERLOAD_QUERY_COUNT_MAX {
                 estimate.overloaded_until = now + OVERLOAD_REPORT_LIFETIME;
+                estimate.sheds_proofs = true;
             }
-            self.shedding = match supported_delay >= queue_delay.max(OVERLOAD_SUPPORT_MIN) {
+            // Another gateway may have found room just before the queue grew.
+            let is_supported = self.estimates[gateway].queue_delay >= OWN_QUEUE_DELAY_MIN
+                || supported_delay >= queue_delay.max(OVERLOAD_SUPPORT_MIN);
+            self.shedding = match is_supported {
                 // A level that all gateways have confirmed lasts while the robot asks again.
                 _ if previous > Shedding::ExtraSyncs => previous.min(advice.shedding),
                 true => Shedding::ExtraSyncs,

@@ -14,8 +14,8 @@ use super::PathProbe;
 use super::assembly::{Assembly, Object};
 use crate::channel::Channel;
 use crate::policy::{
-    OUTAGE_MARGIN_MAX, POLL_DELAY_INITIAL, REPLY_TIMEOUT_MAX, SESSION_SILENCE_COUNT,
-    STALL_POLL_DELAY_MAX, STALL_REFUSAL_COUNT,
+    OUTAGE_MARGIN_MAX, POLL_DELAY_INITIAL, REORDER_TIMEOUT, REPLY_TIMEOUT_MAX,
+    SESSION_SILENCE_COUNT, STALL_POLL_DELAY_MAX, STALL_REFUSAL_COUNT,
 };
 
 /// Requests whose replies are still accepted. They span more than a round trip through full queues.
@@ -79,6 +79,11 @@ impl Source {
         self.assembly.is_some()
     }
 
+    /// Returns how long after a part of a download its missing fragments are requested.
+    pub(super) fn compute_repair_delay(&self) -> Duration {
+        (self.assembly.as_ref()).map_or(REORDER_TIMEOUT, Assembly::compute_repair_delay)
+    }
+
     /// Returns whether the gateway has refused a request or sent an invalid object.
     pub(super) fn has_failed(&self) -> bool {
         self.failure_count > 0
@@ -119,6 +124,8 @@ impl Source {
     ) -> (Selection, FragmentSize) {
         self.download_at = None;
         self.download_started_at.get_or_insert(now);
+        // The gateway may have replaced the object that it deferred, and would then send nothing again.
+        self.assembly.take_if(|assembly| assembly.is_deferred());
         if self
             .assembly
             .as_ref()

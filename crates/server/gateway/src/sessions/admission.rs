@@ -8,6 +8,7 @@
 //! their access point make no other shed, unless that one is behind a queue too.
 
 mod access_point;
+mod path_delay;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,9 @@ use qlease_core::{GrantIndex, MonotonicTime};
 
 pub(super) use self::access_point::AccessPointTable;
 use self::access_point::{AccessPoint, IDLE_PEAK_MAX, OVERLOAD_DELAY};
-use super::{DeliveryContext, Sender};
+use self::path_delay::PathDelay;
+use super::mailbox::SILENCE_DURATION;
+use super::{DeliveryContext, Sender, SessionTable};
 
 /// A shorter delay is within the jitter of a healthy radio.
 const QUEUE_DELAY_MIN: Duration = Duration::from_millis(50);
@@ -38,6 +41,8 @@ const THRESHOLDS: [(Shedding, Duration); 4] = [
 const DEFERRAL_UPLINK_DELAY: Duration = Duration::from_millis(200);
 /// The same for the access point's delay, which also shows a queue that only the downlink has.
 const DEFERRAL_DELAY: Duration = Duration::from_millis(480);
+/// From this present delay of the access point, proofs are not pushed.
+const PUSH_DEFERRAL_DELAY: Duration = Duration::from_millis(80);
 /// The least time between two samples of one robot, so that its retries do not outweigh other robots.
 const ROBOT_SAMPLE_SPACING: Duration = Duration::from_millis(800);
 /// The lowest uplink delay may rise by one part in this many of the elapsed time, for the clocks' drift.
@@ -58,6 +63,8 @@ pub(super) struct RobotAdmission {
     /// Newest first.
     samples: [QueueDelay; 3],
     next_sample_time: MonotonicTime,
+    /// Whether the access point has yet to take a sample, because it takes only one from a batch of syncs.
+    is_sample_due: bool,
     advice: RadioAdvice,
     /// When a sync that has had a reply last arrived, here or at another gateway.
     served_at: MonotonicTime,
@@ -83,53 +90,6 @@ impl UplinkDelay {
     }
 }
 
-/// A rise of the round trip that is no queue, as after a change of route. A queue fluctuates unless it
-/// is full, and then it drops frames. So a steady delay without loss belongs to the path.
-#[derive(Debug, Default)]
-struct PathDelay {
-    delay: Duration,
-    /// Newest first. A loss sets the newest to 0.
-    samples: [QueueDelay; 5],
-}
-
-impl PathDelay {
-    /// Returns the part of the `delay` of a sync of `kind` that is a queue.
-    fn subtract_path_delay(
-        &mut self,
-        kind: SyncKind,
-        delay: Duration,
-        is_sample: bool,
-        shedding: Shedding,
-    ) -> Duration {
-        if is_sample {
-            self.samples.rotate_right(1);
-            self.samples[0] = QueueDelay::new(delay);
-            self.delay = self.delay.min(delay);
-        }
-        // No reply can have been on its way for this long.
-        if matches!(kind, SyncKind::Retry { delay_ms } if Duration::from_millis(delay_ms.into()) > delay)
-        {
-            self.samples[0] = QueueDelay::default();
-        }
-        // Shedding steadies a queue, so it takes more samples then.
-        let sample_count = if shedding < Shedding::ExtraSyncs {
-            3
-        } else {
-            self.samples.len()
-        };
-        let [lowest, highest] = find_range(&self.samples[..sample_count]);
-        if lowest >= QUEUE_DELAY_MIN && highest <= lowest + lowest / 16 + QueueDelay::UNIT {
-            self.delay = lowest;
-        }
-        delay.saturating_sub(self.delay)
-    }
-}
-
-fn find_range(samples: &[QueueDelay]) -> [Duration; 2] {
-    let delays = samples.iter().map(|sample| sample.to_duration());
-    [Ord::min, Ord::max].map(|select| delays.clone().reduce(select).unwrap_or_default())
-}
-
 impl RobotAdmission {
     /// Returns the advice for the robot's latest sync.
     pub(super) fn get_advice(&self) -> RadioAdvice {
@@ -149,7 +109,7 @@ impl RobotAdmission {
     pub(super) fn admit_sync(
         &mut self,
         context: &DeliveryContext,
-        table: &AccessPointTable,
+        table: &SessionTable,
         (slot, grant_index): (u32, GrantIndex),
         sender: &Sender,
         sync: &Sync,
@@ -158,19 +118,29 @@ impl RobotAdmission {
         // The gateway's own queue is no sample of the radio, and ends as soon as the CPU time suffices.
         let gateway_delay = sender.overload_advice.queue_delay.to_duration();
         let delay = (self.measure_delay(now, sender, sync)).saturating_sub(2 * gateway_delay);
-        let sample = self.path.subtract_path_delay(
-            sync.kind,
-            delay,
-            now >= self.next_sample_time,
+        let is_shared =
+            (self.access_point.as_ref()).is_some_and(|(_, held)| held.get_estimate().is_shared);
+        if now >= self.next_sample_time {
+            self.path.record_sample(delay);
+        }
+        let sample = (self.path).subtract_path_delay(
+            now,
+            (sync.kind, delay),
             self.advice.shedding,
+            is_shared,
         );
+        // A queue that drops fragments can still pass the small replies, which are all that reports measure.
+        let is_repair = (sync.lease.as_ref())
+            .is_some_and(|lease| matches!(lease.selection, Selection::Missing { .. }));
+        let is_shedding = self.advice.shedding >= Shedding::Proofs;
+        let sample = sample.max(OVERLOAD_DELAY * u32::from(is_repair && is_shedding));
         let id = sync.radio.access_point;
         if let Some((_, previous)) = self.access_point.take_if(|(held, _)| *held != id) {
             previous.remove_member(slot);
             (self.samples, self.advice) = Default::default();
         }
         let (_, access_point) = self.access_point.get_or_insert_with(|| {
-            let access_point = table.find_or_insert(id);
+            let access_point = table.access_points.find_or_insert(id);
             access_point.insert_member(slot);
             (id, access_point)
         });
@@ -180,16 +150,17 @@ impl RobotAdmission {
         if now >= self.next_sample_time {
             self.next_sample_time = now + ROBOT_SAMPLE_SPACING;
             self.samples.rotate_right(1);
-            let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
-            access_point.record_sample(
-                now,
-                context.catalog.site.get_version(),
-                sample,
-                uplink_delay,
-            );
+            self.is_sample_due = true;
             if ends_silence {
                 access_point.pause_all_members();
             }
+        }
+        if self.is_sample_due {
+            let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
+            let stall_end_time = context.catalog.stall_end.map(|end| end.time);
+            let fault_time = stall_end_time.max(table.outages.find_gateway_failure_time(now));
+            let site = (context.catalog.site.get_version(), fault_time);
+            self.is_sample_due = !access_point.try_record_sample(now, site, sample, uplink_delay);
         }
         self.samples[0] = QueueDelay::new(sample);
 
@@ -198,6 +169,10 @@ impl RobotAdmission {
         let delay_max = match self.advice.shedding {
             Shedding::Nothing | Shedding::Precautions => 2 * highest + IDLE_PEAK_MAX,
             _ => Duration::MAX,
+        };
+        let lowest = match estimate.has_backlog {
+            true => lowest.min(OVERLOAD_DELAY),
+            false => lowest,
         };
         let peak_delay = estimate.get_peak_delay().clamp(lowest, delay_max);
         let shedding = if sender.is_deferred(sync) {
@@ -208,7 +183,10 @@ impl RobotAdmission {
             let level_max = [Shedding::Proofs, Shedding::ExtraSyncs][usize::from(is_probe)];
             let dither =
                 grant_index.0.wrapping_mul(157) as u8 * u8::from(estimate.has_recent_overload);
-            select_level(peak_delay, dither).min(level_max)
+            // Extra syncs would feed even a short burst, so they yield for as long as it lasts.
+            let has_burst = estimate.get_delay().min(delay_max) >= OVERLOAD_DELAY;
+            let level_min = [Shedding::Nothing, Shedding::ExtraSyncs][usize::from(has_burst)];
+            select_level(peak_delay, dither).clamp(level_min, level_max)
         };
         access_point.set_paused(slot, shedding >= Shedding::Proofs);
         let queue_delay = peak_delay.max(estimate.get_delay().min(delay_max));
@@ -233,9 +211,8 @@ impl RobotAdmission {
     /// Returns whether the robot's notices wait for its next sync.
     /// Only its primary gateway has recent samples of the robot itself.
     pub(super) fn defers_notices(&self, is_primary: bool) -> bool {
-        let has_met_queue = !is_primary
-            || self.advice.shedding > Shedding::Nothing
-            || (self.samples.iter()).any(|sample| 2 * sample.to_duration() >= IDLE_PEAK_MAX);
+        let has_met_queue =
+            !is_primary || self.advice.shedding > Shedding::Nothing || self.has_delayed_sample();
         let estimate = self
             .access_point
             .as_ref()
@@ -244,6 +221,19 @@ impl RobotAdmission {
             && estimate.is_some_and(|estimate| {
                 estimate.has_recent_overload && estimate.get_peak_delay() >= OVERLOAD_DELAY
             })
+    }
+
+    /// Returns whether proofs wait for the robot's next sync because of a queue now. Each push causes an
+    /// answer, and the robot may not have had advice since the queue began.
+    pub(super) fn defers_proofs(&self, now: MonotonicTime) -> bool {
+        let is_silent = now >= self.served_at + SILENCE_DURATION;
+        (is_silent || self.has_delayed_sample())
+            && (self.access_point.as_ref())
+                .is_some_and(|(_, held)| held.get_estimate().get_delay() >= PUSH_DEFERRAL_DELAY)
+    }
+
+    fn has_delayed_sample(&self) -> bool {
+        (self.samples.iter()).any(|sample| 2 * sample.to_duration() >= IDLE_PEAK_MAX)
     }
 
     /// Notes that another gateway serves the robot in `slot`.
@@ -323,6 +313,11 @@ impl RobotAdmission {
         }
         (2 * excess.min(RelayTimestamp::AGE_MAX)).max(self.downlink_delay)
     }
+}
+
+fn find_range(samples: &[QueueDelay]) -> [Duration; 2] {
+    let delays = samples.iter().map(|sample| sample.to_duration());
+    [Ord::min, Ord::max].map(|select| delays.clone().reduce(select).unwrap_or_default())
 }
 
 /// Selects the level for `peak_delay`. `dither` lowers each threshold toward the previous, in 256 steps.

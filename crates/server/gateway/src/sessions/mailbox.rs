@@ -25,7 +25,7 @@ const PRIMARY_LIFETIME: Duration = Duration::from_millis(2500);
 /// The datagrams of one sync arrive within this time.
 const SYNC_SPREAD_MAX: Duration = Duration::from_millis(100);
 /// A robot that is not heard for this long has missed a scheduled sync.
-const SILENCE_DURATION: Duration = Duration::from_millis(1050);
+pub(super) const SILENCE_DURATION: Duration = Duration::from_millis(1050);
 /// The pushes of retransmitted requests that such a robot gets as usual. It may use another gateway.
 const UNANSWERED_PUSH_COUNT_MAX: u8 = 2;
 /// A mailbox with this many items leaves at once, which bounds them.

@@ -303,6 +303,7 @@ impl SessionTable {
                 directory.apply_logs(&context.catalog.site, &mut session);
                 let is_due =
                     |deadline: Option<MonotonicTime>| deadline.is_some_and(|time| time <= now);
+                let sheds_pushes = sheds_pushes || session.admission.defers_proofs(now);
                 let mailbox = &mut session.mailbox;
                 if is_due(mailbox.get_reply_deadline()) {
                     let reply = mailbox.take_held_reply().map(|reply| *reply);

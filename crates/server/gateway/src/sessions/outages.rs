@@ -13,12 +13,20 @@ const WINDOW_DURATION: Duration = Duration::from_secs(30);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// A first retry shows only one lost frame, and a longer outage is no roaming gap.
 pub(super) const OUTAGE_RANGE_MS: RangeInclusive<u16> = 1..=1500;
+/// A robot's outages count this far apart, so that one that lies adds few samples.
+pub(super) const OUTAGE_SPACING_MIN: Duration = Duration::from_secs(10);
 /// Outages from this length end leases and proofs, so robots prepare for the third longest.
 const ROAMING_GAP_MS_MIN: u16 = 300;
 /// The share of the syncs that must have such an outage.
 const ROAMING_GAPS_PER_THOUSAND: u64 = 3;
 /// Otherwise the estimate is the longest outage after this share, which a healthy radio does not reach.
 const LOSSES_PER_THOUSAND: u64 = 10;
+/// After the other gateways' syncs have been missing for this long, a first retry goes to a dead one.
+const FORWARDING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A single lost frame then causes up to three retries. The last follows within this time, and this multiple
+/// of the advised queueing delay.
+const FAILOVER_DELAY_MAX: Duration = Duration::from_millis(300);
+const FAILOVER_QUEUE_DELAY_FACTOR: u32 = 16;
 const IGNORED_COUNT_MIN: usize = 2;
 /// An outage that ends for a quarter of the robots within this time was the gateway's or the network's.
 /// Preparing for more of them would add load just when the site has a backlog.
@@ -30,6 +38,8 @@ pub(super) struct OutageEstimator {
     sync_count: AtomicU64,
     outage_ms: AtomicU16,
     next_update_us: AtomicU64,
+    /// About when another gateway last forwarded a sync, or 0 if none has.
+    forwarded_at_us: AtomicU64,
     window: Mutex<Window>,
 }
 
@@ -47,8 +57,27 @@ impl OutageEstimator {
         self.sync_count.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Records that a sync first arrived after `delay_ms`.
-    pub(super) fn record_outage(&self, now: MonotonicTime, delay_ms: u16) {
+    pub(super) fn record_forwarded_sync(&self, now: MonotonicTime) {
+        // Rare writes keep the cache line shared between threads.
+        if now >= MonotonicTime(self.forwarded_at_us.load(Ordering::Relaxed)) + UPDATE_INTERVAL {
+            self.forwarded_at_us.store(now.0, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns since when the other gateways count as failed, if they do.
+    pub(super) fn find_gateway_failure_time(&self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let forwarded_at = MonotonicTime(self.forwarded_at_us.load(Ordering::Relaxed));
+        Some(forwarded_at + FORWARDING_TIMEOUT)
+            .filter(|&time| forwarded_at > MonotonicTime::ZERO && time <= now)
+    }
+
+    /// Records that a sync first arrived after `delay_ms`, from a robot that was advised `queue_delay`.
+    pub(super) fn record_outage(&self, now: MonotonicTime, delay_ms: u16, queue_delay: Duration) {
+        let has_failed_gateway = self.find_gateway_failure_time(now).is_some();
+        let failover_delay = FAILOVER_DELAY_MAX + FAILOVER_QUEUE_DELAY_FACTOR * queue_delay;
+        if has_failed_gateway && Duration::from_millis(delay_ms.into()) < failover_delay {
+            return;
+        }
         let mut window = self.window.lock();
         if now >= window.ignored_until {
             window.outages_ms.push_back((now, delay_ms));

@@ -15,6 +15,7 @@ use super::clones::CloneDetector;
 use super::context::{DeliveryContext, DeliveryQueue, Sender};
 use super::introductions::Path;
 use super::mailbox::{Mailbox, PendingReply};
+use super::outages::OUTAGE_SPACING_MIN;
 use super::replay::{ForwardedSetFilter, ReplayFilter};
 use super::routes::{ADDRESS_LIFETIME, ROUTE_COUNT_MAX, RouteShare, RouteTable};
 use super::send_log::SendLog;
@@ -127,7 +128,7 @@ impl Session {
             send_log: SendLog::default(),
             queued_deadline: MonotonicTime::MAX,
             last_sync_time: MonotonicTime::ZERO,
-            next_outage_time: MonotonicTime::ZERO,
+            next_outage_time: now + OUTAGE_SPACING_MIN,
             next_copy_request_time: now + COPY_REQUEST_INTERVAL,
             path: None,
             removed_path: None,

@@ -16,7 +16,7 @@ use super::directory::{Peer, SessionDirectory};
 use super::introductions::Path;
 use super::links::StoredProof;
 use super::mailbox::{Origin, PendingReply};
-use super::outages::OUTAGE_RANGE_MS;
+use super::outages::{OUTAGE_RANGE_MS, OUTAGE_SPACING_MIN};
 use super::recovery::{create_spread_item, resume_robots};
 use super::session::Session;
 use super::{DeliveryContext, Sender, SessionTable};
@@ -39,8 +39,6 @@ const IMMINENT_HORIZON_MARGIN: Duration = Duration::from_millis(170);
 
 /// Closer syncs of a robot count as one for the site's outages.
 const SYNC_SPACING_MIN: Duration = Duration::from_millis(150);
-/// A robot's outages count this far apart, so that one that lies adds few samples.
-const OUTAGE_SPACING_MIN: Duration = Duration::from_secs(10);
 
 /// What became of one proof.
 enum Receipt {
@@ -96,7 +94,7 @@ impl SessionTable {
             (session.slot, session.grant_index),
             session.admission.get_advice(),
         );
-        if !(session.admission).admit_sync(context, &self.access_points, robot, sender, &sync) {
+        if !(session.admission).admit_sync(context, self, robot, sender, &sync) {
             return false;
         }
         let radio = session.admission.get_advice();
@@ -105,10 +103,7 @@ impl SessionTable {
         let set = sync.proofs.take().map(|tagged| tagged.set);
         let set = set.filter(|_| is_within_limit && sender.removal_version.is_none());
         let is_scheduled = matches!(sync.kind, SyncKind::Scheduled | SyncKind::Retry { .. });
-        // A retry behind a queue shows no loss.
-        if is_scheduled && radio.shedding == Shedding::Nothing {
-            self.record_arrival(now, &mut session, sync.kind);
-        }
+        self.record_arrival(now, &mut session, &sync);
         if set.as_ref().map_or(is_scheduled, |set| set.is_primary) {
             session.mailbox.record_primary(now, Origin::Direct);
         }
@@ -187,6 +182,7 @@ impl SessionTable {
         {
             return false;
         }
+        self.outages.record_forwarded_sync(now);
         directory.load_log_entries(&set);
         if set.is_primary && session.forwarded_sets.is_newest(set.sequence) {
             session.mailbox.record_primary(now, Origin::Forwarded);
@@ -332,12 +328,26 @@ impl SessionTable {
     }
 
     /// Counts a scheduled sync, or the delay of a late retry.
-    fn record_arrival(&self, now: MonotonicTime, session: &mut Session, kind: SyncKind) {
-        if let SyncKind::Retry { delay_ms } = kind
+    fn record_arrival(&self, now: MonotonicTime, session: &mut Session, sync: &Sync) {
+        // After a restart the gateway has no sample without a queue, so only a starting robot counts at once.
+        if sync.site_version == SiteVersion::default()
+            && session.last_sync_time == MonotonicTime::ZERO
+        {
+            session.next_outage_time = now;
+        }
+        // A retry behind a queue shows no loss.
+        let advice = session.admission.get_advice();
+        if matches!(sync.kind, SyncKind::Extra | SyncKind::Poll)
+            || advice.shedding > Shedding::Nothing
+        {
+            return;
+        }
+        if let SyncKind::Retry { delay_ms } = sync.kind
             && OUTAGE_RANGE_MS.contains(&delay_ms)
             && now >= session.next_outage_time
         {
-            self.outages.record_outage(now, delay_ms);
+            let queue_delay = advice.queue_delay.to_duration();
+            self.outages.record_outage(now, delay_ms, queue_delay);
             session.next_outage_time = now + OUTAGE_SPACING_MIN;
         }
         if now >= session.last_sync_time + SYNC_SPACING_MIN {

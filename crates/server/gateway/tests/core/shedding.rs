@@ -5,6 +5,8 @@ use std::time::Duration;
 use qlease_core::session::{
     AccessPointId, DeliveryItem, ProofKind, QueueDelay, Shedding, SyncKind,
 };
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::scripted_fleet::ScriptedFleet;
 
@@ -20,6 +22,8 @@ enum Delay {
     LostTime(u64),
     /// On a longer path in both directions, whose delay does not fluctuate.
     Path(u64),
+    /// The same with a random addition of up to a quarter.
+    JitteryPath(u64),
     /// Only the timestamp shows it, as after a late datagram or a clock that has lost time.
     Timestamp(u64),
 }
@@ -37,6 +41,12 @@ fn run_period(
             Delay::BothWays(delay_ms) => (fluctuate(delay_ms), 2 * fluctuate(delay_ms)),
             Delay::Downlink(delay_ms) => (0, fluctuate(delay_ms)),
             Delay::Path(delay_ms) => (delay_ms, 2 * delay_ms),
+            Delay::JitteryPath(delay_ms) => {
+                let mut rng = ChaCha8Rng::seed_from_u64(fleet.harness.now.0);
+                let mut sample_delay = || delay_ms + rng.random_range(0..=delay_ms / 4);
+                let uplink_ms = sample_delay();
+                (uplink_ms, uplink_ms + sample_delay())
+            }
             Delay::LostTime(delay_ms) => (delay_ms, 4),
             Delay::Timestamp(delay_ms) => (delay_ms, 0),
         };
@@ -117,6 +127,37 @@ fn robot_whose_clock_has_lost_time_stops_shedding() {
 fn longer_path_sheds_nothing_after_seven_periods() {
     let (_, levels) = run_delays(8, |_| ("a", Delay::Path(150)));
     assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
+}
+
+#[test]
+fn longer_path_with_jitter_ends_the_shedding_of_proofs() {
+    let (_, levels) = run_delays(20, |_| ("a", Delay::JitteryPath(150)));
+    assert!(
+        levels.iter().all(|&level| level < Shedding::FarProofs),
+        "{levels:?}"
+    );
+}
+
+#[test]
+fn few_robots_shed_no_proofs_on_a_longer_path_with_jitter() {
+    for period_count in 1..=8 {
+        let (_, levels) = run_delays(period_count, |robot| match robot {
+            0..4 => ("a", Delay::JitteryPath(150)),
+            _ => ("b", Delay::BothWays(0)),
+        });
+        assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
+    }
+}
+
+#[test]
+fn backlog_after_a_silence_sheds_proofs_only_if_it_lasts() {
+    let (mut fleet, _) = run_delays(1, |_| ("a", Delay::BothWays(0)));
+    fleet.take_deliveries(2000);
+    let levels = [(); 9].map(|()| run_period(&mut fleet, |_| ("a", Delay::BothWays(100))));
+    for period_levels in &levels[1..5] {
+        assert_eq!(period_levels, &[Shedding::ExtraSyncs; ROBOT_COUNT as usize]);
+    }
+    assert_eq!(levels[8], [Shedding::Proofs; ROBOT_COUNT as usize]);
 }
 
 #[test]

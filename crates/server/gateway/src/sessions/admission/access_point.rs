@@ -10,7 +10,7 @@ use std::time::Duration;
 use crossbeam_utils::atomic::AtomicCell;
 use parking_lot::{Mutex, RwLock};
 use qlease_core::rate_limit::TokenBucket;
-use qlease_core::session::AccessPointId;
+use qlease_core::session::{AccessPointId, SYNC_PERIOD_MAX};
 use qlease_core::{MonotonicTime, SiteVersion};
 
 const SAMPLE_COUNT: usize = 9;
@@ -32,6 +32,9 @@ const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(1000), Duration::f
 const FULL_QUEUE_DELAY: Duration = Duration::from_millis(360);
 /// For this long after an overload, a burst counts as a lasting one.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(20);
+/// After a silence, a stall or a gateway's failure, all robots need a certificate or a session at once. A
+/// tenth of the channel has served that *backlog* within this time, and shedding proofs would slow them for longer.
+const BACKLOG_DURATION: Duration = Duration::from_secs(6);
 /// A higher peak would shed no more, and only take longer to decay.
 const PEAK_MAX: Duration = Duration::from_millis(400);
 /// The time constant of a peak above [`OVERLOAD_DELAY`]. Extra syncs return more slowly.
@@ -83,7 +86,10 @@ pub(super) struct QueueEstimate {
     pub(super) has_recent_overload: bool,
     /// Whether it has been idle for [`PROBE_DELAY`].
     pub(super) is_idle: bool,
-    _padding: u16,
+    /// Whether the robots are catching up after a fault, so that a queue is no overload.
+    pub(super) has_backlog: bool,
+    /// Whether it has enough robots to fill a channel.
+    pub(super) is_shared: bool,
 }
 
 impl QueueEstimate {
@@ -105,6 +111,7 @@ struct QueueFilter {
     usual_median: Duration,
     idle_since: MonotonicTime,
     burst_since: MonotonicTime,
+    backlog_until: MonotonicTime,
     overloaded_since: MonotonicTime,
     overloaded_until: MonotonicTime,
     /// Until when the uplink is known to show the queue, so that samples need not wait for reports.
@@ -114,6 +121,14 @@ struct QueueFilter {
 }
 
 impl QueueFilter {
+    /// Notes that a fault has left a backlog at `time`. An overload has the same symptoms, and prevails.
+    fn expect_backlog(&mut self, time: MonotonicTime) {
+        if time >= self.overloaded_until.max(self.backlog_until) && self.peak_delay < OVERLOAD_DELAY
+        {
+            self.backlog_until = time + BACKLOG_DURATION;
+        }
+    }
+
     fn record_sample(
         &mut self,
         now: MonotonicTime,
@@ -167,7 +182,8 @@ impl QueueFilter {
         }
         let duration = now.saturating_duration_since(self.burst_since);
         let has_recent_overload = now < self.overloaded_until;
-        let is_overload = duration >= BURST_DURATIONS[1]
+        let has_backlog = now < self.backlog_until;
+        let is_overload = duration >= BURST_DURATIONS[1] && !has_backlog
             || has_recent_overload && (has_frequent_changes || delay >= FULL_QUEUE_DELAY);
         let delay_max = match is_overload {
             true => PEAK_MAX,
@@ -191,7 +207,8 @@ impl QueueFilter {
             peak_delay_ms: self.peak_delay.as_millis() as u16,
             has_recent_overload: now < self.overloaded_until,
             is_idle: now >= self.idle_since + PROBE_DELAY,
-            _padding: 0,
+            has_backlog,
+            is_shared: true,
         }
     }
 }
@@ -226,21 +243,33 @@ impl AccessPoint {
         now.saturating_duration_since(time)
     }
 
-    pub(super) fn record_sample(
+    /// Returns false if it is too soon for another sample. At `fault_time` a stall has ended or another gateway has failed.
+    pub(super) fn try_record_sample(
         &self,
         now: MonotonicTime,
-        site_version: SiteVersion,
+        (site_version, fault_time): (SiteVersion, Option<MonotonicTime>),
         sample: Duration,
         uplink_delay: Duration,
-    ) {
-        if self.compute_sample_age(now) >= SAMPLE_SPACING {
-            self.last_sample_time_us.store(now.0, Ordering::Relaxed);
-            // A few robots fill no channel, and only repeat what their own samples show.
-            let sample = sample * u32::from(self.members.lock().all.len() >= SAMPLE_COUNT);
-            let mut filter = self.filter.lock();
-            self.estimate
-                .store(filter.record_sample(now, site_version, sample, uplink_delay));
+    ) -> bool {
+        let sample_age = self.compute_sample_age(now);
+        if sample_age < SAMPLE_SPACING {
+            return false;
         }
+        self.last_sample_time_us.store(now.0, Ordering::Relaxed);
+        // A few robots fill no channel, and only repeat what their own samples show.
+        let is_shared = self.members.lock().all.len() >= SAMPLE_COUNT;
+        let mut filter = self.filter.lock();
+        let silence_end_time = (sample_age >= SYNC_PERIOD_MAX).then_some(now);
+        if let Some(time) = silence_end_time.or(fault_time).filter(|_| is_shared) {
+            filter.expect_backlog(time);
+        }
+        let sample = sample * is_shared.into();
+        let estimate = filter.record_sample(now, site_version, sample, uplink_delay);
+        self.estimate.store(QueueEstimate {
+            is_shared,
+            ..estimate
+        });
+        true
     }
 
     pub(super) fn count_members(&self) -> u32 {
@@ -291,7 +320,12 @@ impl AccessPoint {
                 is_due.then(|| members.paused.pop_first())?
             };
             let slots = std::iter::from_fn(take_member);
-            let slots = Vec::from_iter(slots.take(super::super::DELIVERY_COUNT_MAX));
+            // One for each sync that has met no queue, so that the channel's speed sets the pace.
+            let count_max = match estimate.has_backlog {
+                true => 1,
+                false => super::super::DELIVERY_COUNT_MAX,
+            };
+            let slots = Vec::from_iter(slots.take(count_max));
             members.probed.extend(slots.iter().filter(|_| is_probe));
             slots
         })
