@@ -11,10 +11,8 @@ the product as it was then, and a later one may replace its design. The [manual]
 | Replicas and storage | [replica-threads](replica-threads.md), [blocked-ledger](blocked-ledger.md), [replica-recovery](replica-recovery.md), [block-log](block-log.md), [durable-votes](durable-votes.md), [block-cost](block-cost.md), [database-damage](database-damage.md), [replaced-keys](replaced-keys.md), [maintenance-under-load](maintenance-under-load.md), [pruning](pruning.md) |
 | Feeds | [gateway-feed](gateway-feed.md), [grant-downloads](grant-downloads.md), [prefetched-keys](prefetched-keys.md), [feed-policy](feed-policy.md), [feed-scale](feed-scale.md), [pending-notices](pending-notices.md), [feed-violations](feed-violations.md), [key-rotation](key-rotation.md), [feed-datagrams](feed-datagrams.md), [feed-repair](feed-repair.md), [fragment-retry](fragment-retry.md), [feed-budgets](feed-budgets.md), [feed-states](feed-states.md), [feed-filters](feed-filters.md), [standby-feeds](standby-feeds.md), [gateway-keys](gateway-keys.md) |
 | Gateways | [gateway-io](gateway-io.md), [flat-memory](flat-memory.md), [gateway-signer-choice](gateway-signer-choice.md), [gateway-sessions](gateway-sessions.md), [gateway-session-cost](gateway-session-cost.md), [mailboxes](mailboxes.md), [mailbox-cost](mailbox-cost.md), [stalled-gateway](stalled-gateway.md), [gateway-choice](gateway-choice.md), [reply-source-address](reply-source-address.md), [derived-caches](derived-caches.md), [report-access](report-access.md), [contact-copies](contact-copies.md), [gateway-syncs](gateway-syncs.md), [gateway-throughput](gateway-throughput.md), [gateway-overload](gateway-overload.md), [gateway-faults](gateway-faults.md), [one-download-path](one-download-path.md), [contact-segments](contact-segments.md) |
-| Radio and peers | [radio-protocol](radio-protocol.md), [radio-loss-repair](radio-loss-repair.md), [peer-protocol](peer-protocol.md), [relay](relay.md), [airtime-budget](airtime-budget.md), [revocation-hints](revocation-hints.md), [radio-redesign](radio-redesign.md), [congestion-feedback](congestion-feedback.md), [renewal-phases](renewal-phases.md), [roaming-margin](roaming-margin.md), [certificate-from-neighbour](certificate-from-neighbour.md), [robot-cost](robot-cost.md), [sync-exchange](sync-exchange.md), [boot-cost](boot-cost.md), [grant-table](grant-table.md), [cheaper-proofs](cheaper-proofs.md), [admission](admission.md) |
-| Agent | [robot-agent](robot-agent.md), [surroundings](surroundings.md), [detections](detections.md), [cold-detection-call](cold-detection-call.md), [pose-clock](pose-clock.md), [vehicle-proxy](vehicle-proxy.md), [holder-challenge](holder-challenge.md), [zone-names](zone-names.md), [join-tokens](join-tokens.md), [following-changes](following-changes.md), [host-name-resolution](host-name-resolution.md), [remote-settings](remote-settings.md) |
 | Radio and peers | [radio-protocol](radio-protocol.md), [radio-loss-repair](radio-loss-repair.md), [peer-protocol](peer-protocol.md), [relay](relay.md), [airtime-budget](airtime-budget.md), [revocation-hints](revocation-hints.md), [radio-redesign](radio-redesign.md), [congestion-feedback](congestion-feedback.md), [renewal-phases](renewal-phases.md), [roaming-margin](roaming-margin.md), [certificate-from-neighbour](certificate-from-neighbour.md), [robot-cost](robot-cost.md), [sync-exchange](sync-exchange.md), [boot-cost](boot-cost.md), [grant-table](grant-table.md), [cheaper-proofs](cheaper-proofs.md), [admission](admission.md), [fault-backlog](fault-backlog.md) |
-| Agent | [robot-agent](robot-agent.md), [surroundings](surroundings.md), [detections](detections.md), [pose-clock](pose-clock.md), [vehicle-proxy](vehicle-proxy.md), [holder-challenge](holder-challenge.md), [zone-names](zone-names.md), [join-tokens](join-tokens.md), [following-changes](following-changes.md), [host-name-resolution](host-name-resolution.md), [remote-settings](remote-settings.md) |
+| Agent | [robot-agent](robot-agent.md), [surroundings](surroundings.md), [detections](detections.md), [cold-detection-call](cold-detection-call.md), [pose-clock](pose-clock.md), [vehicle-proxy](vehicle-proxy.md), [holder-challenge](holder-challenge.md), [zone-names](zone-names.md), [join-tokens](join-tokens.md), [following-changes](following-changes.md), [host-name-resolution](host-name-resolution.md), [remote-settings](remote-settings.md) |
 | Operator tools | [selection-and-submission](selection-and-submission.md), [id-lists](id-lists.md), [floor-plan](floor-plan.md), [resending-changes](resending-changes.md), [guarded-resend](guarded-resend.md), [robot-facts](robot-facts.md), [cell-commands](cell-commands.md), [cell-moves](cell-moves.md), [cell-switch](cell-switch.md), [operator-files](operator-files.md), [console](console.md), [cell-console](cell-console.md), [console-truthful-state](console-truthful-state.md), [console-intent](console-intent.md), [console-present-state](console-present-state.md), [shared-console](shared-console.md), [console-sessions](console-sessions.md), [audit-search](audit-search.md), [exposure](exposure.md), [diagnosis](diagnosis.md), [robot-metrics](robot-metrics.md), [past-states](past-states.md), [audit-stream](audit-stream.md), [console-search](console-search.md) |
 | Deployment and backups | [installation](installation.md), [monitoring-access](monitoring-access.md), [site-policy](site-policy.md), [ros2-inputs](ros2-inputs.md), [deployment-file](deployment-file.md), [cell-deployment](cell-deployment.md), [cell-clocks](cell-clocks.md), [upgrade-order](upgrade-order.md), [audit-and-backup](audit-and-backup.md), [exact-restore](exact-restore.md), [small-backups](small-backups.md), [restoring-revocations](restoring-revocations.md), [manual](manual.md) |
 | Test tools | [simulator](simulator.md), [simulated-planner](simulated-planner.md), [virtual-time](virtual-time.md), [network-emulation](network-emulation.md), [fault-injection](fault-injection.md), [checker](checker.md), [deterministic-simulation](deterministic-simulation.md), [model-coverage](model-coverage.md), [fuzzing-transfers](fuzzing-transfers.md), [ci-queue](ci-queue.md) |

@@ -72,7 +72,8 @@ class TcpProxy:
 class UdpProxy:
     """Intercepts the datagrams to `ports`, and adds half of `round_trip_s` in each direction.
 
-    Each datagram also waits for a random time of up to `jitter_s`. A subclass can override `filter_datagram`.
+    Each datagram also waits for a random time of up to `jitter_s`.
+    A subclass can override `filter_datagram`.
     """
 
     IP = "127.0.0.5"

@@ -24,6 +24,7 @@ impl AdaptiveTimer {
 pub(crate) struct RetryPolicy {
     /// Before the first retry, and before each later one.
     minimums: [Duration; 2],
+    maximum: Duration,
     /// The ratio of an interval to the time without a reply.
     elapsed_factor: f32,
     /// The multiple of the advised queueing delay that the first interval gains. Each retry adds four times that.
@@ -35,7 +36,7 @@ pub(crate) struct RetryPolicy {
 impl RetryPolicy {
     pub(crate) fn compute_interval(&self, elapsed: Duration, timeout_count: u32) -> Duration {
         let minimum = self.minimums[usize::from(timeout_count > 0)];
-        (elapsed.mul_f32(self.elapsed_factor)).clamp(minimum, RENEWAL_BUDGET)
+        (elapsed.mul_f32(self.elapsed_factor)).clamp(minimum, self.maximum)
     }
 }
 
@@ -138,6 +139,7 @@ pub(crate) const EXCHANGE_INTERVAL: Duration = Duration::from_millis(100);
 /// need, still precedes the end of the lease.
 pub(crate) const SPARSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [Duration::from_millis(100), Duration::from_millis(80)],
+    maximum: RENEWAL_BUDGET,
     elapsed_factor: 0.75,
     queue_growth_factor: 1.5,
     peer_doubling_interval: 1,
@@ -147,6 +149,8 @@ pub(crate) const FIRST_RETRY_DELAY_MIN: Duration = Duration::from_millis(30);
 /// Where gateways report lasting losses. A burst lasts for some frames, and a roaming gap for some time.
 pub(crate) const DENSE_RETRIES: RetryPolicy = RetryPolicy {
     minimums: [FIRST_RETRY_DELAY_MIN, Duration::from_millis(12)],
+    // A burst at the end of a gap must pass within the outage margin too.
+    maximum: Duration::from_millis(50),
     elapsed_factor: 0.125,
     queue_growth_factor: 0.0,
     peer_doubling_interval: 3,

@@ -329,8 +329,9 @@ impl SessionTable {
 
     /// Counts a scheduled sync, or the delay of a late retry.
     fn record_arrival(&self, now: MonotonicTime, session: &mut Session, sync: &Sync) {
-        // After a restart the gateway has no sample without a queue, so only a starting robot counts at once.
-        if sync.site_version == SiteVersion::default()
+        // After a restart the gateway has no sample without a queue, so a running robot's first retry does not count.
+        let is_starting = sync.site_version == SiteVersion::default();
+        if (is_starting || sync.kind == SyncKind::Scheduled)
             && session.last_sync_time == MonotonicTime::ZERO
         {
             session.next_outage_time = now;
