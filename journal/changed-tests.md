@@ -50,7 +50,7 @@ Another model that wrote none of the product read every changed or removed line 
 | Stale leases with a wall clock that is 60 s slow | Cause no measurement | The case has fresh leases | Justified: it cannot be told from a backward step, whose test gained this clock. The cost is a measurement, and no trust. |
 | A robot's wait before it measures a backward step | Until earlier leases have expired | 2 s | Justified: the replicas now wait instead, which two simulation tests and the formal model check. |
 | A stalled gateway's refusal for a failover | Any request, for 80 ms | A scheduled sync, and not the poll after it | As strict: the same four cases and expiry, and one more answer ([stall traffic](stall-traffic.md)). |
-| The dense failover | An expected failure, on up to 20 seeds | A passing test, on one | **Weaker,** although it once passed on 20. It has ten runs instead of five for its seed. |
+| The dense failover | An expected failure, on up to 20 seeds | A passing test, on one | **Weaker,** although it once passed on 20. Partly restored: a second test passes on seeds 2 to 11, with one fault on each. |
 | The bridge's restart of its child process, its exit with its network thread, and its watch of the configuration | Three tests | One, of the configuration | Justified: the proxy has neither a child nor that thread. Every other test of the bridge has a successor. |
 | A gateway's shedding under a backlog (`overload.rs`) | Two tests of thresholds | Four of priorities and advice | Justified: the thresholds are gone. |
 | The backlog of a replica without filters (`filters.rs`) | An expected failure | The suspension is required | Justified: only a replica of 0.3.0 or a faulty one lacks them. |

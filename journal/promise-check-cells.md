@@ -74,8 +74,9 @@ All ran on four cores of a shared machine. "Margin" is the least time between th
 | 5 | 9b73eea7 | 20; 120 | 365 | 119,952 | 67,644; 40,703 | 504 ms | **Failed:** [a resend forgot a move](bugs/resend-forgets-uncommitted-move.md), so the run did not end. From here on, ended vehicles must be paused. |
 | 6 | 3dce802c | 20; 120 | 131 | 27,287 | 13,241; 15,087 | 568 ms | Passed |
 | 5 | With the fix | 20; 120 | 133 | 17,536 | 8,174; 11,665 | 621 ms | Passed. A seed does not fix the timing, so the fix has its own test. |
+| 13 | The same | 125; 800 | 664 | 74,167 | 34,096; 55,386 | 400 ms | Passed |
 
-A moved robot's agent took up to 65 s to follow (seed 12). It looks for its new cell as rarely as every 16 s, and the faults cut a WAN link for 40% of that time.
+A moved robot's agent took up to 65 s to follow (seed 12). It looks for its new cell as rarely as every 16 s, and the faults cut a WAN link for a third of that time.
 No document bounds this, and the robot was slow meanwhile.
 
 ## Runs of the first check

@@ -121,20 +121,30 @@ const DENSE_FAILOVER_FAULTS: [&str; 5] = [
 ];
 
 /// Only a failover from a dead gateway keeps full speed on this channel, but each keeps the renewal budget.
+fn check_dense_failover(fault: &str, index: usize, seed: u64) {
+    let radio = "network.radio.robots_per_access_point = 250";
+    let report = run_seed("dense", radio, &create_overrides(250, index, fault), seed);
+    if fault == "kind = 'kill'" {
+        report.assert_at_most("windows/failover/degraded_percent", 0.1);
+    }
+    report.assert_at_most("windows/failover/worst_site_renewal_p99_ms", 300.0);
+    report.assert_at_most("windows/later/degraded_percent", 0.1);
+    report.assert_at_most("windows/later/worst_site_renewal_p99_ms", 300.0);
+}
+
 /// A congested boot can leave the robots at either gateway, so each has the fault in turn.
 #[test]
 #[ignore = "takes over 10 s"]
 fn dense_access_point_keeps_full_speed_in_an_incident_after_a_failover() {
-    let radio = "network.radio.robots_per_access_point = 250";
     for fault in DENSE_FAILOVER_FAULTS {
-        for index in 0..2 {
-            let report = run_seed("dense", radio, &create_overrides(250, index, fault), 1);
-            if fault == "kind = 'kill'" {
-                report.assert_at_most("windows/failover/degraded_percent", 0.1);
-            }
-            report.assert_at_most("windows/failover/worst_site_renewal_p99_ms", 300.0);
-            report.assert_at_most("windows/later/degraded_percent", 0.1);
-            report.assert_at_most("windows/later/worst_site_renewal_p99_ms", 300.0);
-        }
+        (0..2).for_each(|index| check_dense_failover(fault, index, 1));
+    }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+fn dense_access_point_keeps_the_renewal_budget_during_a_failover_on_further_seeds() {
+    for (seed, fault) in (2..12).zip(DENSE_FAILOVER_FAULTS.into_iter().cycle()) {
+        check_dense_failover(fault, 0, seed);
     }
 }
