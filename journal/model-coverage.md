@@ -18,8 +18,26 @@ Its radio had no queue, and no robot had a grant table or a pose.
 Any gateway may lie during the faults, and gateway 0 keeps lying during the recovery. False notices of a pending revocation are a new behaviour.
 All robots share a channel on which a datagram takes up to 80 ms. An average seed has 112 lies and 1.8 overloads.
 
-The first 3,200 seeds found [a robot that never left a lying primary](bugs/paced-robot-never-leaves-primary.md). It needs an overload and a liar, so neither addition alone would have found it.
+| Seeds | Code | Result |
+|---|---|---|
+| 3,200 from 6,000,000 | Before `653cd843` | **1 fails:** [a paced robot never left a lying primary](bugs/paced-robot-never-leaves-primary.md) |
+| 2,000 from 0, and 40 with cells | With that fix | All pass |
+| 20,000 from 6,100,000 | `b463f77b` | **7 fail,** see below |
+| 10,000 from 6,200,000 | `9b73eea7` with the fixes of the first four | All pass |
 
+No seed violated P1 to P4. All failures were of the recovery:
+
+| Seed | Cause |
+|---|---|
+| 6,101,301 | The simulation's own: a move was pruned before its acknowledgement, so the operator never reconfigured the robot. It now reads the robot's site. |
+| 6,109,358 and 6,118,458 | [A false refusal hid a gateway for good](bugs/refusal-hides-gateway-for-good.md) |
+| 6,106,034 | [A false public key was never replaced](bugs/false-public-key-is-never-replaced.md) |
+| 6,111,779 | [A withheld epoch change waited 20 s](bugs/withheld-epoch-change-waits-20-s.md) |
+| 6,112,830 and 6,112,834 | Not traced. They pass with the fixes for 6,101,301 and 6,109,358, and have their symptoms. |
+
+Most of these need a gateway that lies and then recovers, or an overload beside a liar. The fault scenarios have neither.
+
+A seed costs 0.30 to 0.38 s of a core on a machine with twice as many tasks as cores, without link-time optimization. So 100,000 take 500 to 630 core-minutes.
 The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-DSA keys about 12%, and no other function over 4%. `mimalloc` gained nothing:
 20 seeds took 6.0 to 6.3 s with it and 6.0 s without, in three simultaneous pairs. So nothing was optimized.
 
@@ -66,3 +84,28 @@ replaces a replica, and only a rotation has a preview.
 
 These have no target: the markers of unfinished moves and the intent of a saved change, which only the client writes and derived code reads; the numeric
 parsers of command-line options; and the proxy's `Authorization` header, which is two library calls.
+
+Each of the 21 targets ran for 400 s under libFuzzer, at about `b463f77b`, on a shared core:
+
+| Inputs | Targets |
+|---|---|
+| 1.2 to 1.7 million | `agent`, `datagrams`, `frames`, `proposal`, `proxy`, `site-map`, `vehicle` |
+| 0.4 to 1 million | `contacts`, `holder`, `join`, `registry` |
+| 27,000 to 81,000 | `archive`, `console`, `gateway`, `robot`, `segment`, `text`, `vote-log` |
+| 2,890 and 356, which says little | `replica`, `transfer` |
+
+Only `flow-control` failed, and its property was wrong. It expected an answer at once for a chunk that the input had already requested until
+[the budget for repeated content](bugs/peer-rereads-whole-log.md) was spent. Its last request is now for a new chunk.
+
+## Mutants of the code
+
+Two of the 58 had stopped matching the source, so CI now checks that each applies. 31 are new. Of the first run's 88, four survived:
+
+| Mutant | Why | Now |
+|---|---|---|
+| `vote-before-staged-block` | The copy of the vote log added a second wait, which masked it. | It removes both waits. The order of tasks has its own mutant and test. |
+| `demand-extends-proof` | No test had a notice in a proof's last 150 ms. | New test |
+| `key-reads-every-site` | The tests of a limited key's log had only robot entries. | New test |
+| `closing-under-delegated-key` | Signer and verifier changed together. | A test verifies a closing with the root key alone. |
+
+Those five are caught at `3d748275`, and the other 84 were at `0d5783af`.

@@ -97,6 +97,7 @@ def list_linters() -> Iterator[Job]:
             (),
         ),
         ("deployment-files", ".ci/steps/deployment-files", (RELEASE, TOOLS)),
+        ("known-bugs", "journal/index_bugs.py --check", ()),
         ("code-mutants", "spec/check_code_mutants.py --dry-run", ()),
         ("dependencies", ".ci/steps/dependencies", (BINDINGS,)),
     ):
