@@ -23,7 +23,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (434)
+## Fixed (435)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -233,6 +233,7 @@ mechanism or the release that had it is gone.
 - [A cluster that lacks an old audit entry can never replace a replica](lost-audit-entry-blocks-replacement.md)
 - [A new or resumed contact delays distrust while one gateway withholds notices](lost-notice-beside-withholding-gateway.md)
 - [Two lying proposers delay consecutive heights, and an acknowledgement takes over 3 s](lying-proposer-keeps-its-turn.md)
+- [One lying replica keeps a gateway from counting the robots of the site's other gateways](lying-replica-hides-other-gateways-reports.md)
 - [One malformed ID hides a check's other neighbours from the contact list](malformed-id-hides-other-contacts.md)
 - [`set-map` accepted floors that no pose can be on](map-beyond-range-of-poses.md)
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)

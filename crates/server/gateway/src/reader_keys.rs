@@ -50,6 +50,7 @@ struct Confirmation {
 pub(crate) struct ReaderKeys {
     latest_lists: BTreeMap<ReplicaId, KeyList>,
     known_keys: BTreeMap<Digest, Confirmation>,
+    has_confirmed_any_key: bool,
 }
 
 impl ReaderKeys {
@@ -66,6 +67,7 @@ impl ReaderKeys {
         let confirmed = (listed.into_iter())
             .filter_map(|key| Some((*key, self.find_confirmation(now, bundle, key)?)));
         self.known_keys.extend(Vec::from_iter(confirmed));
+        self.has_confirmed_any_key |= !self.known_keys.is_empty();
         self.known_keys.retain(|key, confirmation| {
             lists.clone().all(|KeyList { readers, .. }| {
                 readers.sequence < confirmation.sequence || readers.keys.contains_key(key)
@@ -91,6 +93,11 @@ impl ReaderKeys {
 
     pub(crate) fn count_known_keys(&self) -> usize {
         self.known_keys.len()
+    }
+
+    /// Returns whether a quorum has ever listed a key. One lying replica can end all known keys, but not this.
+    pub(crate) fn has_confirmed_any_key(&self) -> bool {
+        self.has_confirmed_any_key
     }
 
     fn find_confirmation(
@@ -157,6 +164,17 @@ mod tests {
             _ => (3, [].into()),
         };
         ReaderList { sequence, keys }
+    }
+
+    #[test]
+    fn one_lying_replica_does_not_hide_that_keys_are_registered() {
+        let (mut keys, bundle) = (ReaderKeys::default(), TestCluster::new(1).bundle);
+        record_answers(&mut keys, &bundle, 0, "++++..-");
+        assert!(!keys.has_confirmed_any_key());
+        for (time_ms, answers) in [(1, "++++++-"), (5000, "......-")] {
+            record_answers(&mut keys, &bundle, time_ms, answers);
+            assert!(keys.has_confirmed_any_key(), "{answers}");
+        }
     }
 
     #[test]

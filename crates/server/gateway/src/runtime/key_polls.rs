@@ -68,7 +68,7 @@ impl KeyPoll {
         loop {
             self.start_due_requests();
             sleep(REQUEST_INTERVAL_MIN).await;
-            let delay = if self.has_known_keys() {
+            let delay = if self.has_confirmed_any_key() {
                 POLL_INTERVAL
             } else {
                 backoff.record_failure()
@@ -129,8 +129,8 @@ impl<S: KeySource> KeyPoll<S> {
             .get_access(read_monotonic_time(), &bundle, key)
     }
 
-    pub(super) fn has_known_keys(&self) -> bool {
-        self.keys.borrow().count_known_keys() > 0
+    pub(super) fn has_confirmed_any_key(&self) -> bool {
+        self.keys.borrow().has_confirmed_any_key()
     }
 
     /// Returns the start of the newest pending request.

@@ -102,7 +102,7 @@ impl RobotMetrics {
     /// Returns the site's published addresses. A gateway cannot tell which of them is its own.
     fn list_addresses(&self, shared: &Shared, gateway_keys: &KeyPoll) -> Vec<String> {
         // The other gateways would refuse a key that is not registered.
-        if !gateway_keys.has_known_keys() {
+        if !gateway_keys.has_confirmed_any_key() {
             return Vec::new();
         }
         let directory = shared.catalog.read().documents.directory.clone();
