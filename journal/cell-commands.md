@@ -41,6 +41,7 @@ It is now saved, and applies only where the same request would have without the 
 - An active robot, unless the request had exactly one ID.
 - A second robot with an ID that another cell has already retired. Two cells that are both silent each retire theirs.
 - A robot that a selector without IDs matches, and that has changed since the key's last read. Otherwise `--status revoked` would retire a robot that was revoked on site for an hour.
+- A robot that was enrolled since the key's last read, [until `resend` is confirmed](bugs/saved-retirement-retires-later-robot.md).
 
 ## Limits
 

@@ -56,8 +56,8 @@ Another model that wrote none of the product read every changed or removed line 
 | The backlog of a replica without filters (`filters.rs`) | An expected failure | The suspension is required | Justified: only a replica of 0.3.0 or a faulty one lacks them. |
 | A proxied vehicle whose grant ends | Is not paused | Is paused, and not early | A change of the design. |
 | `r2_receipt_delay_starts_after_the_overlap_between_distant_replicas` | 2,200 to 2,350 ms under random delays and clocks; it once gave 2,198 | 2,345 to 2,350 ms, and both runs must be delayed | Stricter, and written by this reader. Fixed delays and clocks alone gave 2,149 to 2,349 ms, and a restart before the measurement gives 2,349 on 100 of 100 seeds. |
-| A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. |
-| A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). |
+| A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. A further reader agrees: two liars could already hide the modes, by a later omission. |
+| A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). A further reader agrees: it still checks both lost moves and every final status. |
 
 ## The proxy's tests
 

@@ -23,7 +23,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (435)
+## Fixed (440)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -182,6 +182,7 @@ mechanism or the release that had it is gone.
 - [A contact's end is up to 60 s late after its planner stops calling](idle-planner-prolongs-contact.md)
 - [An import called a differing row of a revoked robot unchanged](import-calls-differing-revoked-row-unchanged.md)
 - [An import's revocation is not saved if another row changes too](import-does-not-save-revocation.md)
+- [An import ignored ends such as `Mar-27`, or beside a 0](import-ignores-abbreviated-ends.md)
 - [An import ignored an end under another column name](import-ignores-end-column.md)
 - [A Greek question mark in a label makes an export invalid](import-normalizes-label-syntax.md)
 - [Several retired rows with keys were imported as active robots](import-of-several-retired-rows-leaves-them-active.md)
@@ -286,6 +287,7 @@ mechanism or the release that had it is gone.
 - [Without a writable state directory, a restart forgets a replica's replacement](read-only-gateway-forgets-replaced-key.md)
 - [A wrong clock of the reader shifts contact lists and audit searches](reader-clock-shifts-periods.md)
 - [A reconciled arrival loses its end time](reconciled-arrival-loses-end-time.md)
+- [A reconciliation reinstated a robot that another cell had retired](reconciliation-reinstates-released-robot.md)
 - [A recovery called old copies of data directories complete](recover-counts-outdated-directories.md)
 - [`recover.yml` failed on a data directory that is a mount point](recover-data-directory-mount.md)
 - [`recover.yml` failed on a backup that preceded a replacement](recover-rejects-backup-before-replacement.md)
@@ -301,6 +303,7 @@ mechanism or the release that had it is gone.
 - [A gateway outage delayed reloads](reload-delayed-during-gateway-outage.md)
 - [A proposal with a removed approver has an unknown outcome forever](removed-approver-leaves-outcome-unknown.md)
 - [A removed operator can still read robots' reports](removed-operator-reads-reports.md)
+- [A zone rename held back saved removals, and failed the playbooks](rename-breaks-saved-zone-names.md)
 - [A replica reports a repaired audit log, but cannot start again](repaired-replica-cannot-restart.md)
 - [A repeated proposal with a removed approver prints two results](repeated-proposal-prints-two-results.md)
 - [A repeated `init cluster --backup` resets the reviewed list of robots](repeated-restore-resets-reviewed-list.md)
@@ -384,6 +387,7 @@ mechanism or the release that had it is gone.
 - [A key rotation without five attestation keys stopped the cluster for good](rotation-without-closing-quorum-stops-cluster.md)
 - [`deploy.yml` failed after the runbook's replacement of a gateway key](runbook-gateway-key-blocks-playbook.md)
 - [A faulty replica saved feed credit and spent it at once](saved-feed-credit-fills-uplink.md)
+- [A saved retirement retired a robot that was enrolled after it](saved-retirement-retires-later-robot.md)
 - [A second click on Approve reports that no robot was enrolled](second-approval-hides-enrolment.md)
 - [Two clusters that share an operator key erased each other's newest trust bundle](second-cluster-erases-newest-bundle.md)
 - [A second port of one gateway ends the trust between all robots](second-gateway-port-ends-peer-trust.md)
@@ -425,6 +429,7 @@ mechanism or the release that had it is gone.
 - [Truncated logs were taken for torn writes, and the log forked](truncated-logs-lose-revocation.md)
 - [A site loses its leases if UDP fails just before an attestation](udp-failure-hides-lost-attestation.md)
 - [A deleted socket left the agent unreachable](unlinked-socket-leaves-agent-unreachable.md)
+- [A limited key could not revoke from its own `robot list` output](unreadable-row-makes-list-ambiguous.md)
 - [Without a quorum, one note drops the rest of a list of IDs without digits](unverified-list-drops-annotated-ids.md)
 - [Without a quorum, a list of IDs without digits also revokes the robots of its notes](unverified-list-revokes-excluded-robot.md)
 - [Without a quorum, a list of IDs with and without digits revokes the wrong robots](unverified-mixed-list-revokes-wrong-robots.md)

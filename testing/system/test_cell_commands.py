@@ -215,6 +215,38 @@ def test_saved_retirement_omits_robots_that_it_may_not_have_meant(fleet: Cells) 
     assert south.get_robot_statuses() == expected
 
 
+def test_saved_retirement_asks_about_a_robot_that_was_enrolled_later(fleet: Cells) -> None:
+    south = fleet["south"]
+    south.cut_wan()
+    assert get_exit_code(fleet, f"robot retire s-77 {SHORT_CHANGE}") == 5
+    south.import_robots(["s-77"])
+    south.restore_wan()
+    result = fleet.run_qlease("decision resend", check=False)
+    assert result.returncode == 3 and "`enrol` to s-77" in result.stderr, result
+    assert south.get_robot_statuses()["s-77"] == "active"
+    fleet.run_qlease("decision resend --yes")
+    assert south.get_robot_statuses()["s-77"] == "retired"
+
+
+def test_saved_removals_find_a_zone_that_was_renamed_meanwhile(fleet: Cells) -> None:
+    south = fleet["south"]
+    south.import_robots(["s-4", "s-5"], zones="aisle")
+    fleet.submit_change("robot revoke s-1")
+    south.cut_wan()
+    for command in "remove-zones s-2 --from-zone dock", "revoke --site south --zone aisle":
+        assert get_exit_code(fleet, f"robot {command} {SHORT_CHANGE}") == 5
+    south.submit_change("zone rename dock quay --site south")
+    south.submit_change("zone rename aisle lane --site south")
+    south.restore_wan()
+    fleet.run_qlease("decision resend")
+    robots = south.read_json("robot list s-2 s-3 s-4")
+    assert [(robot["status"], robot["zones"]) for robot in robots] == [
+        ("active", []),
+        ("active", ["quay"]),
+        ("revoked", ["lane"]),
+    ]
+
+
 def test_enrolment_checks_every_cell_and_doctor_reports_a_duplicate(fleet: Cells) -> None:
     south, key_hash = fleet["south"], fleet.read_json("robot list s-1")[0]["key_hash"]
     new_hash, enrol = os.urandom(32).hex(), f"robot enrol --site north --zone dock {SHORT_CHANGE}"

@@ -275,3 +275,24 @@ def test_robot_that_left_with_a_new_key_by_a_third_cell_stays_revoked(sandbox: S
     assert reconcile_cell(cells, "south") == [("amr", "ambiguous")]
     assert reconcile_cell(cells, "south") == []
     assert south.get_robot_statuses() == {"amr": "revoked"}
+
+
+def test_robot_that_another_cell_retired_and_released_stays_revoked(sandbox: Sandbox) -> None:
+    cells = Cells(sandbox)
+    cells.start_cells(gateway_count=0)
+    north, south = cells["north"], cells["south"]
+    north.import_robots(["reused"])
+    cells.submit_change("robot retire reused")
+    cells.submit_change("robot release reused")
+    south.import_robots(["released", "replaced", "reused"])
+    south.run_qlease("backup create --out south.archive")
+    cells.submit_change("robot move released replaced --to-site north --to-zone dock")
+    for action in "revoke", "retire", "release":
+        north.submit_change(f"robot {action} released replaced")
+    north.import_robots(["replaced"])
+    restore_cell(south, "south.archive")
+
+    for expected_moves in [("released", "released"), ("replaced", "released")], []:
+        assert reconcile_cell(cells, "south") == expected_moves
+        expected = {"released": "revoked", "replaced": "revoked", "reused": "active"}
+        assert south.get_robot_statuses() == expected

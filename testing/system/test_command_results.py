@@ -166,6 +166,9 @@ def test_site_apply_reports_the_site_that_it_reopened(cluster: Cluster) -> None:
     command = "site apply deployment.toml --hosts-dir hosts"
     cluster.run_qlease("keygen gateway --site south --name g.test --out-dir hosts/g.test")
     cluster.submit_change(command)
+    for names in "dock quay", "quay dock":
+        cluster.submit_change(f"zone rename {names} --site south")
+        assert "Nothing to add" in cluster.submit_change(command).stdout
     cluster.submit_change("site retire south")
     output = cluster.submit_change(command, check=False).stdout
     is_reopened = any(site["name"] == "south" for site in cluster.read_json("site list"))

@@ -126,6 +126,10 @@ def test_import_ignores_no_column_that_may_be_an_end(cluster: Cluster) -> None:
         result = cluster.run_qlease(f"robot import --dry-run {options}", write_file(names, cells))
         assert "1 new" in result.stdout and "with an end" not in result.stdout
 
+    file = write_file("until,Mietende", "2099-03-04,")
+    result = cluster.submit_change("robot import --until-column Mietende", file, check=False)
+    assert '--ignore-column "until"' in result.stderr
+
     file = write_file("Kaufdatum,Mietende", "4.3.2024,4.3.2099")
     for options, expected in [
         ("--ignore-column Kaufdatum", '--until-column "Mietende"'),

@@ -159,6 +159,10 @@ def test_robots_of_another_site_look_alike_to_a_limited_key(cluster: Cluster) ->
             result = contractor.submit_change(command, robot_id, check=False)
             assert result.returncode == 3, command
             assert "does not include the site of this ID" in result.stdout + result.stderr, command
+    for command in "robot list", "robot export":
+        Path("list.txt").write_text(contractor.run_qlease(command, "own-1", "amr-1").stdout)
+        result = contractor.submit_change("robot revoke --ids-from list.txt", check=False)
+        assert result.returncode == 3 and "Acknowledged 1 of 1" in result.stdout, result
     result = contractor.submit_change("robot revoke own-1 amr-1 amr-9", check=False)
     assert result.returncode == 3 and "not enrolled" in result.stdout + result.stderr
     assert cluster.get_robot_statuses() == {

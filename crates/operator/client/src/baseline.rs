@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use qlease_core::RobotId;
-use qlease_registry::{RobotChange, RobotDetails};
+use qlease_registry::{RobotAction, RobotChange, RobotDetails};
 use serde::{Deserialize, Serialize};
 
 /// The part of the audit log that certainly precedes the signature of a change.
@@ -43,8 +43,9 @@ impl Baseline {
 
     /// Returns the sequence of the trust that `removal` must not reverse without a confirmation.
     ///
-    /// If the order is unknown, the operator is taken to mean the robot of the ID's first enrolment. If
-    /// nothing of the log is known, its admissions and moves hold back no revocation either.
+    /// If the order is unknown, the operator is taken to mean the robot of the ID's first enrolment,
+    /// except in a retirement, which cannot be undone. If nothing of the log is known, its admissions and
+    /// moves hold back no revocation either.
     pub(crate) fn find_added_trust(
         &self,
         removal: &RobotChange,
@@ -52,10 +53,14 @@ impl Baseline {
     ) -> Option<u64> {
         let (version, facts) = (details.record.version, &details.facts);
         let is_revocation = removal.action.is_revocation();
+        let is_retirement = matches!(
+            removal.action,
+            RobotAction::Retire | RobotAction::RetireInactive { .. }
+        );
         let sequence = match self.versions.get(&removal.robot_id) {
             Some(&previewed) if previewed == version => 0,
             Some(_) => facts.get_last_trust_sequence(),
-            None if self.is_current => facts.get_last_trust_sequence(),
+            None if self.is_current || is_retirement => facts.get_last_trust_sequence(),
             None if is_revocation && self.known_sequence == 0 => facts.trust_restored_sequence,
             None => facts.trust_added_sequence,
         };

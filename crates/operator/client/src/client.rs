@@ -30,6 +30,8 @@ pub struct Client {
     pub(crate) status_lane: Lane,
     /// Whether f + 1 equal answers establish a read, which is then authentic but may be stale.
     pub(crate) allows_stale_reads: bool,
+    /// Whether a site directory also finds a zone by a former name, which costs a read for each site.
+    pub(crate) accepts_former_zone_names: bool,
     /// Set once a correct replica has shown that the key is or was an operator's.
     pub(crate) is_key_confirmed: Arc<AtomicBool>,
     /// Set once the latest rules are known to be active.
@@ -67,6 +69,7 @@ impl Client {
             extends_read_deadlines: true,
             status_lane: Lane::General,
             allows_stale_reads: false,
+            accepts_former_zone_names: false,
             is_key_confirmed: Arc::default(),
             has_latest_rules: Arc::default(),
             role: Arc::default(),

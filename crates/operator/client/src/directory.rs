@@ -12,10 +12,12 @@ use serde::Serialize;
 use crate::read::read_result;
 use crate::{Client, ClientError, InputError, format_time};
 
-/// The names of all sites and zones. Names never change, so a directory can only lack new ones.
+/// The names of all sites and zones. A name never denotes another one, so an old directory stays true.
 #[derive(Clone, Debug, Default)]
 pub struct SiteDirectory {
     sites: HashMap<SiteId, SiteSummary>,
+    /// Empty, except from a client of [`Client::with_former_zone_names`].
+    former_zone_names: HashMap<SiteId, Vec<(String, ZoneId)>>,
     /// The cell that descriptions name.
     pub(crate) cell: Option<CellName>,
     /// The time at which descriptions judge the ends of grants, unless it is this machine's present.
@@ -111,7 +113,21 @@ impl Client {
 
     /// Reads the names of all sites and zones.
     pub async fn get_site_directory(&self) -> Result<SiteDirectory, ClientError> {
-        Ok(self.create_site_directory(self.list_sites().await?))
+        let mut directory = self.create_site_directory(self.list_sites().await?);
+        if self.accepts_former_zone_names && self.has_latest_rules().await? {
+            for &site_id in directory.sites.keys() {
+                let names = self.get_zone_names(site_id).await?;
+                directory.former_zone_names.insert(site_id, names.former);
+            }
+        }
+        Ok(directory)
+    }
+
+    /// Returns a client for input that may precede the rename of a zone.
+    pub fn with_former_zone_names(&self) -> Self {
+        let mut client = self.clone();
+        client.accepts_former_zone_names = true;
+        client
     }
 
     /// Also reads the names of retired sites, which roles and the audit log still refer to. The
@@ -136,6 +152,7 @@ impl FromIterator<SiteSummary> for SiteDirectory {
     fn from_iter<I: IntoIterator<Item = SiteSummary>>(sites: I) -> Self {
         Self {
             sites: sites.into_iter().map(|site| (site.id, site)).collect(),
+            former_zone_names: HashMap::new(),
             cell: None,
             time: None,
         }
@@ -158,7 +175,7 @@ impl SiteDirectory {
             return Some(Command::CreateSite(definition.clone()));
         };
         let mut zone_names = definition.zone_names.clone();
-        zone_names.retain(|name| !existing.zone_names.contains(name));
+        zone_names.retain(|name| self.find_zone(existing.id, name).is_err());
         (!zone_names.is_empty()).then_some(Command::AddZones {
             site_id: existing.id,
             zone_names,
@@ -170,8 +187,10 @@ impl SiteDirectory {
         let site = self.sites.get(&site_id);
         let index =
             site.and_then(|site| site.zone_names.iter().position(|zone| zone == name.trim()));
+        let mut former_names = self.former_zone_names.get(&site_id).into_iter().flatten();
         index
             .map(|index| ZoneId(index as u16))
+            .or_else(|| Some(former_names.find(|(zone, _)| zone == name.trim())?.1))
             .ok_or_else(|| InputError::UnknownZone {
                 site: self.get_site_name(site_id),
                 zone: name.into(),

@@ -378,7 +378,9 @@ impl Client {
         robots: &mut Vec<(RobotId, RobotRecord)>,
         plan: &mut ChangePlan,
     ) -> Result<(), ClientError> {
-        let is_unknown = |record: &RobotRecord| record.enrolment.is_none();
+        let is_unknown = |record: &RobotRecord| {
+            record.enrolment.is_none() && record.status != RobotStatus::Unreadable
+        };
         if robots.iter().any(|(_, record)| is_unknown(record))
             && !self.get_role().await?.can_add_trust()
         {

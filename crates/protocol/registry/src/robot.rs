@@ -301,6 +301,13 @@ impl fmt::Display for RobotStatus {
 )]
 pub struct UnknownStatusError(String);
 
+impl RobotStatus {
+    /// Returns whether a list can show `text` as a status. No input has [`Self::Unreadable`].
+    pub fn is_listed_name(text: &str) -> bool {
+        text.parse::<Self>().is_ok() || Self::Unreadable.get_name().eq_ignore_ascii_case(text)
+    }
+}
+
 impl FromStr for RobotStatus {
     type Err = UnknownStatusError;
 

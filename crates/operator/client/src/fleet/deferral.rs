@@ -137,11 +137,17 @@ impl Fleet {
         let cell = (self.find_cluster(removal.cluster_id)).ok_or(DeferralError::OtherCluster)?;
         let (person, reason) = split_reason(&removal.reason);
         let cell = cell.with_person(person.and_then(|name| name.parse().ok()));
-        let mut plan = match removal.operation {
-            RobotOperation::Retire => cell.plan_deferred_retirement(removal).await?,
-            _ => (cell.plan_deferred_removal(removal, &removal.selector)).await?,
+        let has_zone_names = !removal.selector.zones.is_empty()
+            || matches!(removal.operation, RobotOperation::RemoveZones { .. });
+        let planner = match has_zone_names {
+            true => cell.with_former_zone_names(),
+            false => cell.clone(),
         };
-        cell.add_departed_robots(removal, &mut plan).await?;
+        let mut plan = match removal.operation {
+            RobotOperation::Retire => planner.plan_deferred_retirement(removal).await?,
+            _ => (planner.plan_deferred_removal(removal, &removal.selector)).await?,
+        };
+        planner.add_departed_robots(removal, &mut plan).await?;
         // Another process may have resolved it, or an operator discarded it.
         if removal.file.as_deref().is_some_and(is_deleted) {
             return Ok(None);

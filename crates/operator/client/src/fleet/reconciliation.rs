@@ -49,6 +49,9 @@ pub enum LostMoveKind {
     /// Another cell has received its ID with another key. That is a duplicate, or the robot has left
     /// after a new key. It gets a further revocation, so that an operator decides.
     Ambiguous,
+    /// Another cell has had its key, and has released its ID, which erases the move. It gets a further
+    /// revocation.
+    Released,
 }
 
 /// A robot's record in another cell, which a move has left there.
@@ -75,16 +78,8 @@ impl Fleet {
         let former_ids =
             BTreeSet::from_iter((lineage.restores.iter()).map(|restore| restore.source_cluster_id));
         let cell_names = self.map_cluster_ids(skipped_clusters).await?;
-        let own_robots = cell.list_robots(&RobotFilter::default()).await?.into_iter();
-        let own_ids =
-            Vec::from_iter(own_robots.filter_map(|(id, record)| record.enrolment.map(|_| id)));
-        let find_candidates = |other| Client::list_departures_to(other, &former_ids);
-        let departures = collect_results(&self.other_cells, find_candidates, |_, _| None).await;
-        let departed_ids = departures
-            .require_all()?
-            .into_iter()
-            .flat_map(|(_, ids)| ids);
-        let ids = Vec::from_iter(BTreeSet::from_iter(own_ids.into_iter().chain(departed_ids)));
+        let ids = self.list_compared_ids(&former_ids).await?;
+        let mut released = BTreeMap::new();
         let (mut moved, mut versions) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (cell, robots) in self.read_consistent_details(&ids).await? {
             let cell_versions = (robots.iter())
@@ -101,6 +96,8 @@ impl Fleet {
                         details,
                         transfer,
                     });
+                } else if !details.facts.former_sites.is_empty() && !lineage.is_reconciled() {
+                    released.insert(id, cell.get_name_or_default());
                 }
             }
         }
@@ -163,7 +160,64 @@ impl Fleet {
                 }
             }
         }
+        moves.extend(self.list_released_robots(released, &moves).await?);
         Ok(moves)
+    }
+
+    /// Lists the robots of the selected cell, and those that have left another for one of `former_ids`.
+    async fn list_compared_ids(
+        &self,
+        former_ids: &BTreeSet<ClusterId>,
+    ) -> Result<Vec<RobotId>, ClientError> {
+        let cell = self.get_only_cell()?;
+        let own_robots = cell.list_robots(&RobotFilter::default()).await?.into_iter();
+        let own_ids =
+            Vec::from_iter(own_robots.filter_map(|(id, record)| record.enrolment.map(|_| id)));
+        let find_candidates = |other| Client::list_departures_to(other, former_ids);
+        let departures = collect_results(&self.other_cells, find_candidates, |_, _| None).await;
+        let departed_ids = departures
+            .require_all()?
+            .into_iter()
+            .flat_map(|(_, ids)| ids);
+        Ok(Vec::from_iter(BTreeSet::from_iter(
+            own_ids.into_iter().chain(departed_ids),
+        )))
+    }
+
+    /// Lists the `candidates` whose key another cell has had, unless `moves` settle them. Each has the
+    /// cell in which its ID has had a robot, and has no move.
+    async fn list_released_robots(
+        &self,
+        mut candidates: BTreeMap<RobotId, CellName>,
+        moves: &[LostMove],
+    ) -> Result<Vec<LostMove>, ClientError> {
+        for robot in moves {
+            if robot.kind != LostMoveKind::Unfinished {
+                candidates.remove(&robot.id);
+            }
+        }
+        let cell = self.get_only_cell()?;
+        let robots = (cell.get_robots_with_ids(candidates.keys().cloned().collect())).await?;
+        let (ids, keys): (Vec<_>, Vec<_>) = (robots.into_iter())
+            // The source of an incoming robot still has its key.
+            .filter(|(_, record)| !record.status.is_of_transfer())
+            .filter_map(|(id, record)| Some((id, record.enrolment?.key_hash)))
+            .unzip();
+        let read_uses = |other| Client::read_key_uses(other, &keys);
+        let results = collect_results(&self.other_cells, read_uses, |_, _| None).await;
+        let key_uses = results.require_all()?;
+        let used_ids = (ids.into_iter().enumerate()).filter(|(index, _)| {
+            key_uses
+                .iter()
+                .any(|(_, uses)| uses.get(*index) == Some(&true))
+        });
+        Ok(Vec::from_iter(used_ids.map(|(_, id)| LostMove {
+            kind: LostMoveKind::Released,
+            other_cell: candidates[&id].clone(),
+            changed_cell: cell.clone(),
+            actions: vec![RobotAction::Revoke],
+            id,
+        })))
     }
 
     /// Reads `ids` in each other cell until two consecutive readings agree about every move. One reading

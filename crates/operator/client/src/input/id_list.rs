@@ -143,7 +143,7 @@ fn read_robot_list_row(line: &str) -> Option<(RowContent, FreeCells)> {
         .map(str::trim)
         .filter(|cell| !cell.is_empty());
     let (id, status, version) = (cells.next()?, cells.next()?, cells.next()?);
-    status.parse::<RobotStatus>().ok()?;
+    RobotStatus::is_listed_name(status).then_some(())?;
     version.parse::<u64>().ok()?;
     // Text that fits no column is a note. An empty cell leaves no trace.
     let is_names = |cell: &str| {

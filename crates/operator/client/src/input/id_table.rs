@@ -240,7 +240,7 @@ impl Table {
         }
         let cell = row.get(layout.id_index).unwrap_or_default();
         let is_own_cell =
-            |cell: &str| cell.parse::<Digest>().is_ok() || cell.parse::<RobotStatus>().is_ok();
+            |cell: &str| cell.parse::<Digest>().is_ok() || RobotStatus::is_listed_name(cell);
         RowContent::from_cell(
             cell,
             layout.is_own_output && row.iter().skip(1).any(is_own_cell),
@@ -275,7 +275,7 @@ impl Layout {
     /// Returns whether `row` of qlease's own output has a cell that qlease does not write.
     fn has_note(&self, row: &StringRecord) -> bool {
         (self.list_own_cells(row).iter()).any(|(name, cell)| match &name[..] {
-            "status" => cell.parse::<RobotStatus>().is_err(),
+            "status" => !RobotStatus::is_listed_name(cell),
             "labels" => !cell.contains('='),
             "keyhash" => !has_digit(cell),
             "until" => cell.parse::<jiff::Timestamp>().is_err(),

@@ -56,11 +56,11 @@ pub fn parse_dated_inventory(bytes: &[u8], options: &DateOptions) -> Result<Inve
     let find_header = |text| find_header(text, options);
     let (header, records) = find_header(&text)?;
     let has_ends = header.indexes.contains_key(&Column::Until);
-    if !has_ends {
-        let rows = find_header(&text)?.1.flatten();
-        if let Some(ends) = find_possible_ends(&header.list_unknown_columns(options), rows) {
-            return Err(CsvError::AmbiguousEnd(ends));
-        }
+    // `options.end_column` can displace a column that would have given the ends.
+    let mut unread_columns = header.list_unknown_columns(options);
+    unread_columns.retain(|(_, name)| !has_ends || Column::from_name(name).is_some());
+    if let Some(ends) = find_possible_ends(&unread_columns, find_header(&text)?.1.flatten()) {
+        return Err(CsvError::AmbiguousEnd(ends));
     }
     let end_records = find_header(&text)?.1.take_while(|_| has_ends).flatten();
     let end_cells = end_records.map(|(_, record)| header.get_cell(&record, Column::Until).into());

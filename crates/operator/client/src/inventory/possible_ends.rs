@@ -2,7 +2,8 @@
 //!
 //! A name in an unknown language does not say whether its dates are ends, and a robot that is enrolled
 //! without its end stays trusted. So the cells decide, by their digits alone. This accepts more forms than
-//! the reader of dates does, because a false alarm costs only an option.
+//! the reader of dates does, because a false alarm costs only an option. Under an English name of an end,
+//! every number counts.
 
 use std::fmt;
 
@@ -17,6 +18,8 @@ const OTHER_DATE_NAMES: &str = "purchase purchased bought order ordered delivery
     created creation added updated lastupdated modified lastmodified lastseen lastservice lastmaintenance \
     lastinspection start firmware firmwareversion softwareversion version serial serialnumber price";
 
+const END_WORDS: &str = "end ends ending until till thru through validity validto validfor";
+
 /// The columns that may hold ends, each with its first such cell.
 #[derive(Debug)]
 pub struct PossibleEnds(Vec<Example>);
@@ -30,7 +33,7 @@ struct Example {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum CellKind {
-    /// It has no digit.
+    /// It has no digit, or is a number that stands for no date.
     Text,
     /// It has a day, a month and a year.
     Date,
@@ -45,20 +48,28 @@ pub(super) fn find_possible_ends(
     rows: impl Iterator<Item = (u64, StringRecord)>,
 ) -> Option<PossibleEnds> {
     let columns = columns.iter().filter(|(_, name)| !is_other_date_name(name));
-    // For each column: its last relevant kind, and the cell that shows a date.
-    let mut states = Vec::from_iter(columns.map(|column| (column, CellKind::Text, None)));
+    // For each column: whether its name suggests an end, its last relevant kind, and the cell that shows a date.
+    let mut states = Vec::from_iter(
+        columns.map(|column| (column, has_end_word(column.1), CellKind::Text, None)),
+    );
     if states.is_empty() {
         return None;
     }
     for (line, record) in rows {
-        for ((index, name), column_kind, example) in &mut states {
+        for ((index, name), has_end_name, column_kind, example) in &mut states {
             let Some(cell) = record
                 .get(*index)
                 .filter(|cell| *column_kind != CellKind::Date && cell != name)
             else {
                 continue;
             };
-            match (classify_cell(cell), *column_kind) {
+            let cell_kind = match classify_cell(cell) {
+                // A spreadsheet shows a date that is wider than its column as `####`.
+                CellKind::Text if !cell.starts_with("###") => continue,
+                _ if *has_end_name => CellKind::Date,
+                kind => kind,
+            };
+            match (cell_kind, *column_kind) {
                 (CellKind::OtherNumber, _) => {
                     (*column_kind, *example) = (CellKind::OtherNumber, None)
                 }
@@ -101,6 +112,14 @@ fn is_other_date_name(name: &str) -> bool {
         matches!(name.strip_prefix(event), Some("" | "date" | "at" | "on"))
             || name.strip_suffix(event) == Some("dateof")
     })
+}
+
+/// Returns whether `name` ends as "Valid to" or "contractEnd" do, apart from "date", "at" or "on".
+fn has_end_word(name: &str) -> bool {
+    let name = normalize_column_name(name);
+    let stem = (["date", "at", "on"].iter()).find_map(|suffix| name.strip_suffix(suffix));
+    name.contains("expir")
+        || (END_WORDS.split(' ')).any(|word| stem.unwrap_or(&name).ends_with(word))
 }
 
 /// A run of digits. Digits of other scripts than Latin have no known value.
@@ -148,6 +167,9 @@ impl Number<'_> {
 
 fn classify_cell(cell: &str) -> CellKind {
     let text = remove_invisible_characters(cell);
+    if matches!(text.trim(), "0" | "-1") {
+        return CellKind::Text;
+    }
     let numbers = split_numbers(&text);
     // A time of day starts at the number before a colon.
     let time_index = (1..numbers.len()).find(|&index| numbers[index].prefix == ":");
@@ -155,6 +177,14 @@ fn classify_cell(cell: &str) -> CellKind {
         Some(index) if index > 1 => &numbers[..index - 1],
         _ => &numbers,
     };
+    // `date` and Java write the year after the time.
+    if let (Some(2), [day, .., year]) = (time_index, &numbers[..])
+        && day.follows_word()
+        && day.is_day()
+        && year.is_full_year()
+    {
+        return CellKind::Date;
+    }
     // Four numbers with one separator are an address or a version.
     let is_address = date_numbers.len() > 3
         && date_numbers[2..]
@@ -248,6 +278,7 @@ mod tests {
             "٢٠٢٧/٠٣/٠٤",
             "4/3/2570",
             "31.12.9999",
+            "Wed Mar 31 17:00:00 CEST 2027",
             "Vertrag 17, bis 4.3.2027",
         ] {
             assert!(
@@ -267,11 +298,26 @@ mod tests {
             "2027-03",
             "März 2027",
         ] {
-            assert!(has_possible_end("Fin", &["", cell, "aucune"]), "{cell}");
+            assert!(
+                has_possible_end("Fin", &["", cell, "aucune", "0", "-1"]),
+                "{cell}"
+            );
             assert!(
                 !has_possible_end("Fin", &[cell, "12"]) && !has_possible_end("Fin", &["12", cell]),
                 "{cell}"
             );
+        }
+    }
+
+    #[test]
+    fn any_number_is_found_under_the_name_of_an_end() {
+        for cell in ["Mar-27", "31-Mar", "31032027", "2027", "90d", "########"] {
+            for name in ["Contract end", "rentalEndDate", "Valid to", "Expiration"] {
+                assert!(has_possible_end(name, &["", cell, "12"]), "{name} {cell}");
+            }
+            for name in ["End effector", "Assigned to", "Vendor"] {
+                assert!(!has_possible_end(name, &[cell]), "{name} {cell}");
+            }
         }
     }
 

@@ -164,6 +164,7 @@ async fn reconcile_moves(
             LostMoveKind::Departure => format!("has left for cell {cell}"),
             LostMoveKind::Arrival => format!("has come from cell {cell}; revoked, without zones"),
             LostMoveKind::Unfinished => format!("started to move to cell {cell}; cancelled"),
+            LostMoveKind::Released => format!("was retired in cell {cell}; revoked"),
             LostMoveKind::Ambiguous => {
                 format!(
                     "may have left for cell {cell}, which has this ID with another key; revoked"

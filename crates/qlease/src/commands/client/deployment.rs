@@ -36,6 +36,8 @@ pub async fn apply_deployment(
         let file = arguments.deployment_file.display();
         format!("{file} has no cell with the replica_addresses of the operator's configuration")
     })?;
+    // The file can still have the name that a zone had before `zone rename`.
+    let client = &client.with_former_zone_names();
     let (sites, access) = tokio::try_join!(client.get_site_directory(), client.get_feed_access())?;
     let fingerprints = BTreeSet::from_iter(access.keys.iter().map(|key| key.fingerprint));
     let (mut commands, mut additions) = (Vec::new(), Vec::new());
