@@ -24,6 +24,7 @@ All robots share a channel on which a datagram takes up to 80 ms. An average see
 | 2,000 from 0, and 40 with cells | With that fix | All pass |
 | 20,000 from 6,100,000 | `b463f77b` | **7 fail,** see below |
 | 10,000 from 6,200,000 | `9b73eea7` with the fixes of the first four | All pass |
+| 6,000 from 6,300,000, 2,000 from 0, and 300 with cells | The cores of `ddf43459` | All pass |
 
 No seed violated P1 to P4. All failures were of the recovery:
 
@@ -50,9 +51,11 @@ The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-D
 | R8 beside a blocked disk | Only as a lagging replica, which covers P3 | `deadline.rs`, 3 mutants |
 | R10 for grant tables | Missing | `carry_over.rs`, 3 more mutants |
 | R11, delegated keys and previews | Missing | `closing.rs`, 3 mutants |
-| R12, the demand for a proof | Missing | `proof_demand.rs`, 5 mutants |
+| R12, the demand for a proof | Missing | `proof_demand.rs`, 6 mutants |
 | R13 and R16 | Missing | `key_limit.rs`, 6 mutants |
 | R14, reconciliation | Missing | `reconciliation.rs`, 9 mutants |
+
+All 17 configurations are safe, in 2,665,452 states, and all 91 mutants are caught.
 
 Two of the new models contradicted the code:
 
@@ -99,7 +102,7 @@ Only `flow-control` failed, and its property was wrong. It expected an answer at
 
 ## Mutants of the code
 
-Two of the 58 had stopped matching the source, so CI now checks that each applies. 31 are new. Of the first run's 88, four survived:
+Two of the 58 had stopped matching the source, so CI now checks that each applies. 32 are new. Of the first run's 88, four survived:
 
 | Mutant | Why | Now |
 |---|---|---|
@@ -108,4 +111,4 @@ Two of the 58 had stopped matching the source, so CI now checks that each applie
 | `key-reads-every-site` | The tests of a limited key's log had only robot entries. | New test |
 | `closing-under-delegated-key` | Signer and verifier changed together. | A test verifies a closing with the root key alone. |
 
-Those five are caught at `3d748275`, and the other 84 were at `0d5783af`.
+Those five are caught at `3d748275`, and the other 84 were at `0d5783af`. `no-demand-without-contact` came last, with its own test.

@@ -6,7 +6,7 @@ use crate::rules::{Configuration, Rules};
 pub(crate) type Mutant = (&'static str, Configuration, fn(&mut Rules));
 
 #[rustfmt::skip]
-pub(crate) const MUTANTS: [Mutant; 90] = {
+pub(crate) const MUTANTS: [Mutant; 91] = {
     use Configuration::*;
     [
         ("three-receipts", Signatures, |rules| rules.receipt_quorum = 3),
@@ -80,6 +80,7 @@ pub(crate) const MUTANTS: [Mutant; 90] = {
         ("closing-without-bundle", Closing, |rules| rules.closing_names_bundle = false),
         ("closing-under-delegated-key", Closing, |rules| rules.closes_with_root_key = false),
         ("no-proof-demand", ProofDemand, |rules| rules.demands_proof = false),
+        ("no-demand-without-contact", ProofDemand, |rules| rules.demands_proof_without_contact = false),
         ("demand-extends-proof", ProofDemand, |rules| rules.demand_only_shortens = false),
         ("repeated-proof-ends-demand", ProofDemand, |rules| rules.ignores_repeated_proof = false),
         ("demand-outlives-new-proof", ProofDemand, |rules| rules.proof_ends_demand = false),

@@ -21,6 +21,8 @@ pub(crate) struct ProofDemandModel {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct State {
     now_ms: i32,
+    /// Any notice about a robot that is no contact counts as a pending one.
+    is_contact: bool,
     mailboxes: [Mailbox; GATEWAY_COUNT],
     /// The end of the trust.
     deadline_ms: i32,
@@ -38,6 +40,7 @@ struct Mailbox {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Action {
     AdvanceTime,
+    BeginContact,
     DeliverProof { gateway: usize, deadline_ms: i32 },
     DeliverNotice { gateway: usize, is_pending: bool },
 }
@@ -63,6 +66,7 @@ impl Model for ProofDemandModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend((state.now_ms < PROOF_DEADLINES_MS[1]).then_some(Action::AdvanceTime));
+        actions.push(Action::BeginContact);
         for gateway in (0..GATEWAY_COUNT).filter(|index| !state.mailboxes[*index].has_notice) {
             actions.extend(PROOF_DEADLINES_MS.map(|deadline_ms| Action::DeliverProof {
                 gateway,
@@ -79,6 +83,7 @@ impl Model for ProofDemandModel {
         let (mut state, rules) = (*state, &self.rules);
         match action {
             Action::AdvanceTime => state.now_ms += TICK_MS,
+            Action::BeginContact => state.is_contact = true,
             Action::DeliverProof {
                 gateway,
                 deadline_ms,
@@ -111,10 +116,13 @@ impl Model for ProofDemandModel {
                     true => state.deadline_ms.min(state.find_proof_deadline()),
                     false => state.find_proof_deadline(),
                 };
-                if is_pending {
+                if is_pending || !state.is_contact {
                     let timeout_ms = state.now_ms + DEMAND_TIMEOUT_MS;
                     state.notice_ms = state.notice_ms.into_iter().chain([state.now_ms]).min();
-                    if state.now_ms < state.deadline_ms && rules.demands_proof {
+                    if state.now_ms < state.deadline_ms
+                        && rules.demands_proof
+                        && (is_pending || rules.demands_proof_without_contact)
+                    {
                         state.deadline_ms = match rules.demand_only_shortens {
                             true => state.deadline_ms.min(timeout_ms),
                             false => timeout_ms,

@@ -409,3 +409,17 @@ fn r9_demand_for_a_proof_does_not_extend_one_that_expires_sooner() {
     site.deliver_pending_notice(1 - primary, 0);
     assert_eq!(site.check_zone(0, 1, ZONE), verdict);
 }
+
+#[test]
+fn r12_notice_about_a_robot_that_is_no_contact_ends_trust_within_150_ms() {
+    let mut site = Site::with_trusted_pair(2);
+    let handle = site.begin_contact(0, 1);
+    site.robots[0].end_contact(handle);
+    site.filter = Box::new(|_| false);
+    let primary = site.robots[0].renewal.channel.traffic.get_primary();
+    site.deliver_notice(1 - primary, 0, 1, 1);
+    site.begin_contact(0, 1);
+    site.assert_trust(0, 1);
+    site.advance_ms(150);
+    site.assert_distrust(0, 1, DistrustReason::GrantRemoved);
+}
