@@ -63,3 +63,29 @@ Further faults appeared with the changes above, or on other seeds:
 A deferred summary named its object, so the next request asked for that object's fragments. Two seconds later the site had changed, and the gateway sent nothing. With two
 gateways a robot lost two renewals so. Asking for the newest object instead took the time without a lease on 5% of the channel from 0.2 to 9.0% down to 0.1 to 2.5%, on six seeds.
 That comparison includes the rejected wait for unanswered retries.
+
+## Result
+
+| Fault on a tenth | Before, 3 or 4 seeds | After, seeds 901 to 910 | On an idle radio | Until the last robot has recovered |
+|---|--:|--:|--:|--:|
+| A gateway restarts | 7.5 to 11.3 s | At most 0.1 | 0 | Up to 5.0 |
+| The radio fails for 3 s | 4.4 to 9.7 | At most 0.9 | 0 | 3.6 to 6.5 |
+| All replicas restart after 3 s | 5.7 to 6.6 | 1.4 to 2.0 | 0.7 | 3.5 to 5.8 |
+| They stall for 3 s | 0.4 to 0.9 | 0.3 to 0.4 | 0.4 | 0.2 to 1.9, from up to 6.3 |
+
+Those faults all began at second 10. In `faults-on-a-tenth.toml`, shortly before the last changes, one seed in eight still lost 6 s to a restart that met a revocation and a change of the site.
+Another lost 9 s to an outage that followed an overload.
+
+## Marginal tests
+
+Any change alters every later frame of a run, and some field tests allow less than one robot's loss of one contact. Five failed with the first version. Three passed without
+the wait for unanswered retries. Two led to further changes, each checked on only six seeds or fewer, so their passing is weak evidence:
+
+- An echo from the future counts as a fault, and the advice beside an echo that is too old is ignored. Seed 1 of the false echoes went from 0.148% to 0.014.
+- Dense retries are at most 50 ms apart. A burst of loss at the end of a roaming gap had outlasted the margin. `early-contacts` with 180 robots had missed its limit on two of six seeds before all these changes.
+
+## Left to do
+
+- Gateways that stored the robots' public keys would make a restart free.
+- When losses begin to last, dense retries and the margin add 70 points of a tenth within a second. They should start gradually.
+- The two retry policies remain, and so does the useful airtime on 3 and 2% of the channel, which was not measured again.

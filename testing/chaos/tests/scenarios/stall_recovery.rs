@@ -92,6 +92,21 @@ fn restart_of_both_gateways_on_a_tenth_of_the_radio_causes_no_storm() {
     }
 }
 
+/// On an idle radio, the stall limits robots for 2.4% of its window, and the cluster's restart for 4%.
+#[test]
+#[ignore = "takes over 10 s"]
+fn faults_on_a_tenth_of_the_radio_start_no_overload() {
+    for seed in 1..=3 {
+        let overrides = format!("seed = {seed}\nvirtual_time = true");
+        let report =
+            Scenario::read_file("radio/faults-on-a-tenth", &overrides).run_without_violation();
+        report.assert_at_most("windows/gateway_restart/limited_percent", 0.5);
+        report.assert_at_most("windows/stall/limited_percent", 4.0);
+        report.assert_at_most("windows/radio_outage/limited_percent", 5.0);
+        report.assert_at_most("windows/cluster_restart/limited_percent", 15.0);
+    }
+}
+
 /// The replacement needs real time. Its closings alone take 2.3 s of the channel.
 #[test]
 #[ignore = "takes half a minute"]
