@@ -476,7 +476,7 @@ impl Transfer {
         }
         // The whole site downloads this certificate. Other gateways are asked again only if that fails.
         let spread = (channel.traffic.compute_recovery_spread()).min(self.download_spread_max);
-        let sample_time = || earliest + channel.sample_delay(spread);
+        let sample_time = || earliest.max(now + channel.sample_delay(spread));
         let start = now.max(*self.recovery_at.get_or_insert_with(sample_time));
         for other in &mut self.sources {
             other.not_before = other.not_before.max(start + BACKUP_DELAY);

@@ -118,6 +118,7 @@ impl RobotAdmission {
         // The gateway's own queue is no sample of the radio, and ends as soon as the CPU time suffices.
         let gateway_delay = sender.overload_advice.queue_delay.to_duration();
         let delay = (self.measure_delay(now, sender, sync)).saturating_sub(2 * gateway_delay);
+        let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
         let is_shared =
             (self.access_point.as_ref()).is_some_and(|(_, held)| held.get_estimate().is_shared);
         if now >= self.next_sample_time {
@@ -125,7 +126,7 @@ impl RobotAdmission {
         }
         let sample = (self.path).subtract_path_delay(
             now,
-            (sync.kind, delay),
+            (sync.kind, delay, uplink_delay),
             self.advice.shedding,
             is_shared,
         );
@@ -156,7 +157,6 @@ impl RobotAdmission {
             }
         }
         if self.is_sample_due {
-            let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
             let stall_end_time = context.catalog.stall_end.map(|end| end.time);
             let fault_time = stall_end_time.max(table.outages.find_gateway_failure_time(now));
             let site = (context.catalog.site.get_version(), fault_time);
@@ -184,7 +184,8 @@ impl RobotAdmission {
             let dither =
                 grant_index.0.wrapping_mul(157) as u8 * u8::from(estimate.has_recent_overload);
             // Extra syncs would feed even a short burst, so they yield for as long as it lasts.
-            let has_burst = estimate.get_delay().min(delay_max) >= OVERLOAD_DELAY;
+            let has_burst =
+                estimate.get_delay().min(delay_max) >= estimate.select_burst_delay(OVERLOAD_DELAY);
             let level_min = [Shedding::Nothing, Shedding::ExtraSyncs][usize::from(has_burst)];
             select_level(peak_delay, dither).clamp(level_min, level_max)
         };
@@ -229,7 +230,10 @@ impl RobotAdmission {
         let is_silent = now >= self.served_at + SILENCE_DURATION;
         (is_silent || self.has_delayed_sample())
             && (self.access_point.as_ref())
-                .is_some_and(|(_, held)| held.get_estimate().get_delay() >= PUSH_DEFERRAL_DELAY)
+                .map(|(_, held)| held.get_estimate())
+                .is_some_and(|estimate| {
+                    estimate.get_delay() >= estimate.select_burst_delay(PUSH_DEFERRAL_DELAY)
+                })
     }
 
     fn has_delayed_sample(&self) -> bool {

@@ -23,6 +23,8 @@ const SAMPLE_LIFETIME: Duration = Duration::from_secs(4);
 
 /// A queue of this delay is a *burst*, which usually drains by itself.
 pub(super) const OVERLOAD_DELAY: Duration = Duration::from_millis(120);
+/// Large certificates cause such a burst on a slow channel with room, where shedding only delays new contacts.
+const USUAL_BURST_DELAY_MAX: Duration = Duration::from_millis(240);
 /// The most that a burst adds to the peak, before and after the first of [`BURST_DURATIONS`].
 const BURST_PEAKS: [Duration; 2] = [Duration::from_millis(110), Duration::from_millis(125)];
 /// After the second of these it is an overload.
@@ -95,6 +97,14 @@ pub(super) struct QueueEstimate {
 impl QueueEstimate {
     pub(super) fn get_delay(self) -> Duration {
         Duration::from_millis(self.delay_ms.into())
+    }
+
+    /// Returns `delay` after a fault or an overload, and otherwise [`USUAL_BURST_DELAY_MAX`].
+    pub(super) fn select_burst_delay(self, delay: Duration) -> Duration {
+        match self.has_backlog || self.has_recent_overload {
+            true => delay,
+            false => USUAL_BURST_DELAY_MAX,
+        }
     }
 
     pub(super) fn get_peak_delay(self) -> Duration {

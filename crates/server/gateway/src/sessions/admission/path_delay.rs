@@ -1,7 +1,7 @@
 //! Separates a longer path, as after a change of route, from a queue.
 //!
 //! A queue fluctuates unless it is full, and then it drops frames. So a steady delay without loss belongs to
-//! the path. So does the lowest of fluctuating delays, if the robots are too few to cause them or have
+//! the path. So does the lowest of fluctuating delays in both directions, if the robots are too few to cause them or have
 //! shed their proofs without effect.
 
 use std::time::Duration;
@@ -39,7 +39,7 @@ impl PathDelay {
     pub(super) fn subtract_path_delay(
         &mut self,
         now: MonotonicTime,
-        (kind, delay): (SyncKind, Duration),
+        (kind, delay, uplink_delay): (SyncKind, Duration, Duration),
         shedding: Shedding,
         is_shared: bool,
     ) -> Duration {
@@ -51,15 +51,18 @@ impl PathDelay {
         if shedding != Shedding::Proofs {
             self.shedding_since = now;
         }
+        // A few robots can fill a narrow downlink, but a path delays both directions.
+        let is_symmetric = 4 * uplink_delay >= delay;
         // Shedding steadies a queue, so it takes more samples then.
-        let sample_count = match is_shared {
-            false => 2,
-            true if shedding < Shedding::ExtraSyncs => 3,
-            true => self.samples.len(),
+        let sample_count = match shedding {
+            _ if is_symmetric && !is_shared => 2,
+            Shedding::Nothing | Shedding::Precautions => 3,
+            _ => self.samples.len(),
         };
-        let divisor = match is_shared && now < self.shedding_since + DRAIN_DURATION {
-            true => STEADY_DIVISOR,
-            false => JITTER_DIVISOR,
+        let has_drained = now >= self.shedding_since + DRAIN_DURATION;
+        let divisor = match is_symmetric && (!is_shared || has_drained) {
+            true => JITTER_DIVISOR,
+            false => STEADY_DIVISOR,
         };
         let [lowest, highest] = find_range(&self.samples[..sample_count]);
         if lowest >= QUEUE_DELAY_MIN && highest <= lowest + lowest / divisor + QueueDelay::UNIT {
