@@ -74,7 +74,7 @@ A model that wrote none of the first three changes read and ran them.
 
 - The restart of a site's only gateway passes at round trips of 40, 60 and 100 ms, and false echoes pass on 20 of 20 seeds.
 - `test_admission.py` requires leases for 80% of the time again. It first waits for hash chains that outlast its measurement, and now also until the agents hold them, because
-  [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). Its limit, windows and workload are unchanged. A second test starts with six certificates outstanding.
+  [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). Its limit, windows and workload are unchanged. A second test starts with all certificates outstanding, and requires half of them.
 - A stopped simulated robot keeps only the grant table and the preview of the agent's last periodic write, and downloads later previews with the
   agent's code. It notices another access point at the agent's next poll, and none in `private-5g`. Its first boot follows a clean shutdown.
 - Two replicas that withhold an epoch change delay it by at most 300 ms, also if the gateway [missed the closings](bugs/withheld-epoch-change-delays-leases.md).

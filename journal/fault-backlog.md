@@ -84,6 +84,9 @@ the wait for unanswered retries. Two led to further changes, each checked on onl
 - An echo from the future counts as a fault, and the advice beside an echo that is too old is ignored. Seed 1 of the false echoes went from 0.148% to 0.014.
 - Dense retries are at most 50 ms apart. A burst of loss at the end of a roaming gap had outlasted the margin. `early-contacts` with 180 robots had missed its limit on two of six seeds before all these changes.
 
+Two more failed later, for real reasons. Shedding at 80 and 120 ms degraded a slow channel with ML-DSA certificates for 0.028% of the time, so without a fault both thresholds are now 240 ms.
+The backlog's delay was added to a stall's spread, which made a recovery 520 ms long. The table above precedes these two changes.
+
 ## Left to do
 
 - Gateways that stored the robots' public keys would make a restart free.

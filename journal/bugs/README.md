@@ -12,18 +12,19 @@ mechanism or the release that had it is gone.
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 - [A site's move to another cell ends the pauses of its retired vehicles](site-move-ends-retired-pauses.md)
 
-## Partly fixed (8)
+## Partly fixed (9)
 
 - [A site that boots without pair keys is slow](boot-without-pair-keys-slows-robots.md)
 - [An epoch change ends leases on a tenth of the radio](epoch-change-ends-leases-on-a-full-radio.md)
 - [A gateway that introduces false peers limits robots until they leave it](false-introductions-limit-robots.md)
 - [A fault on a tenth of the radio causes an overload that outlasts it](fault-on-a-tenth-causes-overload.md)
 - [A host on the network can end leases and trust early](forged-notices-end-trust.md)
+- [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
 - [An overloaded radio ends leases](radio-overload-ends-leases.md)
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (440)
+## Fixed (439)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -240,7 +241,6 @@ mechanism or the release that had it is gone.
 - [A moved robot whose `sites.toml` is missing ignores its copy](missing-site-file-overwrites-copy.md)
 - [A mounted key file stopped the replica at the next rotation](mounted-key-file-stops-rotation.md)
 - [A note of two lines in another column fails a change](multiline-cell-fails-change.md)
-- [A narrow downlink ends all leases for good](narrow-downlink-ends-all-leases.md)
 - [A compromised neighbour keeps robots at a gateway that withholds](neighbour-keeps-robot-at-withholding-gateway.md)
 - [New directories were not durable](new-directory-never-synced.md)
 - [A robot with ten revocations stays revoked after the all-clear of each](ninth-revocation-cannot-be-lifted.md)

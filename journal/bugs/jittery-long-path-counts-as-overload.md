@@ -6,7 +6,7 @@
 - **Cause:** A gateway attributed a delay to the path only if three samples in a row agreed within a sixteenth, or five once the robot sheds.
   Scheduling delays, or a cellular link's jitter, exceed that. The robot then sheds its proofs, and its samples are 2 s apart.
   With 40 ms of jitter in each direction, 603 and 730 samples lacked proofs.
-- **Fix:** Fewer than nine robots fill no channel, so two of their samples without loss may differ by half. In a larger group five may, once a robot has shed its proofs for 8 s without a deferral.
+- **Fix:** Fewer than nine robots fill no channel, so two of their samples without loss may differ by half if the uplink shows the delay too. In a larger group five may, once a robot has shed its proofs for 8 s without a deferral.
   The same test then had 0 and 1 such samples. With three samples it had 10, 25 and 94.
 - **Limit:** A larger group is slowed for about 15 s after such a step. Only shedding tells it from a queue.
 - **Test:** `test_long_round_trip_ends_no_trust` with jitter, and `shedding.rs` in the gateway's tests.

@@ -1,6 +1,6 @@
 # A narrow downlink ends all leases for good
 
-- **Status:** fixed
+- **Status:** partly fixed: open for fewer than nine robots
 - **Found by:** `testing/system/test_admission.py`, which was skipped for it.
 - **Symptom:** Twelve agents shared 24 kbit/s with a queue of 1,500 bytes. They had a lease for 0 to 95% of the time. In virtual time they had one for
   54 to 96%, and after one change of the site for at most 5%, without recovery.
@@ -23,4 +23,6 @@
   A repair by a shedding robot counts as a queue. Alternating between one fragment and all left 1 or 2 of twelve agents with a lease after 60 s.
 - **Limit:** Twelve certificates take 13 s of this link, and a lease lasts 3 s, so even a perfect policy would reach only about 75% in seconds 8 to 16. In three runs,
   8 to 10 of twelve agents had a lease again after 60 s. That is a [lasting overload](radio-overload-ends-leases.md), and four times as slow as the link allows.
-- **Test:** `test_admission.py` has both cases. `narrow_downlink.rs` in the robot's tests has the link in virtual time.
+- **Remains:** Six agents got no certificate in 40 s, in six of six runs. A group of fewer than nine has no memory of an overload, and a full queue is steady enough to count as a longer path, so
+  the advice changes with every few syncs. Their downloads then lose the summary too, and so never fall back to one fragment. A download without any reply should do that as well.
+- **Test:** `test_admission.py` has twelve agents with and without outstanding certificates, and six as an expected failure. `narrow_downlink.rs` in the robot's tests has the link in virtual time.

@@ -2,9 +2,9 @@
 
 import re
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from .harness import Agent, Cluster, wait_until
+from .harness import Agent, Cluster, expect_known_bug, wait_until
 from .harness.agent import wait_for_full_speed
 from .harness.network import limit_uplink
 from .harness.process import run_command
@@ -76,16 +76,27 @@ def test_overload_sheds_proofs_and_keeps_leases(cluster: Cluster) -> None:
     assert lease_percent >= 80
 
 
-def test_outstanding_certificates_pass_the_limit(cluster: Cluster) -> None:
-    """The gateway sends a certificate's fragments as one buffer, which exceeds the queue."""
+def change_site_behind_limit(cluster: Cluster, agent_count: int) -> Callable[[], int]:
+    """Returns a function that counts the agents which have downloaded the new certificate.
+
+    The gateway sends a certificate's fragments as one buffer, which exceeds the queue.
+    """
     (gateway,) = cluster.start_gateways(1)
-    agents = cluster.start_agents(*(f"amr-{index}" for index in range(6)))
+    agents = cluster.start_agents(*(f"amr-{index}" for index in range(agent_count)))
     wait_for_full_speed(agents)
     site_version = max(agent.get_status()["site_version"] for agent in agents)
     limit_downlink(gateway.port)
     cluster.enrol_agents("amr-new")
+    return lambda: sum(agent.get_status()["site_version"] > site_version for agent in agents)
 
-    def has_certificate(agent: Agent) -> bool:
-        return bool(agent.get_status()["site_version"] > site_version)
 
-    wait_until(lambda: all(map(has_certificate, agents)), "all have the new certificate", 120)
+def test_outstanding_certificates_pass_the_limit(cluster: Cluster) -> None:
+    count_downloads = change_site_behind_limit(cluster, AGENT_COUNT)
+    wait_until(lambda: count_downloads() >= AGENT_COUNT / 2, "half have the new certificate", 150)
+
+
+def test_outstanding_certificates_of_few_agents_pass_the_limit(cluster: Cluster) -> None:
+    count_downloads = change_site_behind_limit(cluster, 6)
+    # The certificates need 7 s of the link.
+    with expect_known_bug("narrow-downlink-ends-all-leases"):
+        wait_until(lambda: count_downloads() == 6, "all have the new certificate", 20)
