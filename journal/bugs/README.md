@@ -24,7 +24,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (439)
+## Fixed (440)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -189,6 +189,7 @@ mechanism or the release that had it is gone.
 - [Several retired rows with keys were imported as active robots](import-of-several-retired-rows-leaves-them-active.md)
 - [An import enrolled retired rows as active](import-retired-rows-become-active.md)
 - [`decision status` never resolves an inherited decision](inherited-decision-has-unknown-outcome.md)
+- [An isolated gateway ended a key 1,000 times too late](isolated-gateway-ends-key-late.md)
 - [A gateway that reaches fewer than three replicas gives reports to a removed key](isolated-gateway-keeps-removed-operator.md)
 - [Jitter with loss makes renewals miss P5](jitter-with-loss-delays-renewals.md)
 - [A longer path with jitter counts as an overload](jittery-long-path-counts-as-overload.md)

@@ -11,4 +11,5 @@
   only the gateway's uplink has failed, and the cluster has removed the key. The gateway's inputs are equal: the key's holder sends the same bytes, and has no fresh
   credential in either history. So it answers both alike. Any timeout that refuses the second also refuses the first. Contacts, positions and join requests
   are not needed in an outage, and are refused after 2 s.
+- **The 20 s:** Without a reader, a gateway polls at that interval. So it can also miss a removal, or an earlier end, from the last 20 s of its uplink. The proof does not cover that window: polls at every change of operators would shorten it.
 - **Test:** `testing/system/test_report_access.py`, and the tests in `crates/server/gateway/src/reader_keys.rs`.

@@ -97,3 +97,14 @@ def test_replica_without_state_hides_no_modes_in_an_outage(cluster: Cluster) -> 
     replace_disk(cluster.replicas[0])
     cluster.replicas[0].wait_for_log("holds no state")
     assert_holds(lambda: has_mode_access(cluster), "the gateway gives modes", 10)
+
+
+def test_isolated_gateway_refuses_a_key_at_its_end(cluster: Cluster) -> None:
+    cluster.start_gateways(1)
+    unused_addresses = [f"127.0.0.1:{7700 + index}" for index in range(7)]
+    viewer = cluster.add_operator("eva", "--until=30s", role="viewer")
+    viewer = viewer.copy_operator("isolated", replica_addresses=unused_addresses)
+    wait_until(lambda: has_mode_access(viewer), "the gateway accepts the key")
+    drop_packets(f"ip daddr {UPLINK_IP}")
+    wait_until(lambda: not has_mode_access(viewer), "the gateway refuses the key", 60)
+    assert has_mode_access(cluster)

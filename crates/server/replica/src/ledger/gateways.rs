@@ -58,7 +58,8 @@ pub(super) fn list_report_readers(phase: &Phase, caller: &Digest, time: WallTime
                 limits.can_read_site(site)
             })
     });
-    let compute_remaining_ms = |end: WallTime| end.0 - time.0;
+    let compute_remaining_ms =
+        |end: WallTime| end.saturating_duration_since(time).as_millis() as u64;
     let keys = readers.map(|(key, operator)| (*key, operator.limits.end.map(compute_remaining_ms)));
     ReaderList {
         sequence: registry.log_head().sequence,
