@@ -25,6 +25,8 @@ All robots share a channel on which a datagram takes up to 80 ms. An average see
 | 20,000 from 6,100,000 | `b463f77b` | **7 fail,** see below |
 | 10,000 from 6,200,000 | `9b73eea7` with the fixes of the first four | All pass |
 | 6,000 from 6,300,000, 2,000 from 0, and 300 with cells | The cores of `ddf43459` | All pass |
+| 6,000 from 6,400,000 | `a6915f1f` | All pass |
+| 6,000 from 6,500,000 | `51a3a68e` | Stopped after 270 s, without a failure until then |
 
 No seed violated P1 to P4. All failures were of the recovery:
 
@@ -99,6 +101,7 @@ Each of the 21 targets ran for 400 s under libFuzzer, at about `b463f77b`, on a 
 
 Only `flow-control` failed, and its property was wrong. It expected an answer at once for a chunk that the input had already requested until
 [the budget for repeated content](bugs/peer-rereads-whole-log.md) was spent. Its last request is now for a new chunk.
+It then passed 361,610 inputs, that one included. `datagrams`, `frames`, `gateway` and `robot` also ran for another 240 s, with the cores of `ddf43459`.
 
 ## Mutants of the code
 
