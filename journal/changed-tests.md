@@ -40,7 +40,8 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 
 ## Second reading of the later changes
 
-Another model that wrote none of the product read every changed or removed line of the tests, harnesses and scenarios since 647271a3, and compared the lists of test names.
+Another model that wrote none of the product read the changed and removed lines of the test files, harnesses and fault scenarios from 647271a3 to 51a3a68e,
+and the removed assertions of unit tests. It did not read the benchmarks, the scale scenarios or the fuzz targets.
 
 | Test | Before | After | Verdict |
 |---|---|---|---|
@@ -58,6 +59,10 @@ Another model that wrote none of the product read every changed or removed line 
 | `r2_receipt_delay_starts_after_the_overlap_between_distant_replicas` | 2,200 to 2,350 ms under random delays and clocks; it once gave 2,198 | 2,345 to 2,350 ms, and both runs must be delayed | Stricter, and written by this reader. Fixed delays and clocks alone gave 2,149 to 2,349 ms, and a restart before the measurement gives 2,349 on 100 of 100 seeds. |
 | A key that two replicas omit in an outage (`reader_keys.rs`) | Keeps the modes | Loses them if their logs have its addition | Justified: they can be correct, and [have the removal](report-access.md#modes-in-an-outage). A new case has replicas that lag. A further reader agrees: two liars could already hide the modes, by a later omission. |
 | A restored cell before its reconciliation (`test_cell_recovery.py`) | A robot is active in two cells | None is active in the restored cell | Stricter: the test asserted [the bug](bugs/restored-cell-starts-with-departed-robot.md). A further reader agrees: it still checks both lost moves and every final status. |
+| The start of `test_admission.py` | The limit begins once the gateway has a new chain | Once the agents have it too | As strict as its stated precondition, and 80% is required again. The case that the wait excludes has its own test, which requires only progress. |
+| A gateway's restart on a tenth of the radio | An expected failure | Passes the same limit | Stricter. The restart of both gateways is the new expected failure. |
+| The simulated operator's site of a robot | From acknowledged moves | Also from three equal reads, after a move was pruned unacknowledged | As strict: three include a correct replica, and no other case changes. |
+| The code mutant `vote-before-staged-block` | Removes one wait | Removes both | Justified if each wait suffices alone. The first has its own mutant, `tasks-out-of-order`, and the second has none. |
 
 ## The proxy's tests
 
@@ -68,7 +73,7 @@ A model that wrote none of the first three changes read and ran them.
 | A proxied vehicle's ended grant | No pause | A pause, and none after an extension | Justified by [the design](vehicle-proxy.md#ended-grants), and every earlier check of trust remains. It allowed a pause 1 s before the end, and now allows none. |
 | MassRobotics vehicles | No `clock_error_ms` | 20 ms | No leniency: 20 ms was the assumed value, and a new test requires distrust without the setting. |
 | The mock's handling of an action without `actionType` | Its MQTT thread ended | It ignores the action | No leniency, because it obeys no such action. Only version 2.0 has that form, so the exception now covers no other. |
-| The source of VDA 5050's schemas | Copies of 2.1.0 and 3.0.1 | vda5050-sdk and vda-5050-lib | **No second reading.** The four of 2.1.0 are equal. Of 535 variants of four 3.0 messages, the library also accepts 10, with a negative `headerId` or a mistyped `referenceStateHeaderId`, and refuses 8 more, with a malformed timestamp. A mock's first `connection` message is validated only with its others. |
+| The source of VDA 5050's schemas | Copies of 2.1.0 and 3.0.1 | vda5050-sdk and vda-5050-lib | A second reader finds it no weaker for the product: the same calls remain, on the schemas of packages. The four of 2.1.0 are equal. Of 535 variants of four 3.0 messages, the library also accepts 10, with a negative `headerId` or a mistyped `referenceStateHeaderId`, and refuses 8 more, with a malformed timestamp. A mock's first `connection` message is validated only with its others. |
 
 ## Restored
 

@@ -84,3 +84,4 @@ No document bounds this, and the robot was slow meanwhile.
 | Seed | Commit | Size | Longest trust after an acknowledgement | Result |
 |--:|---|---|--:|---|
 | 9501 | 9b73eea7 | Small | 1,902 ms | Passed |
+| 9502 | 2428dcd8 | Full: 4,000 robots, 48 faults | 1,940 ms | **Failed** `renewal_latency` with a p99 of 1.5 s, and passed every other check. It had four busy cores instead of seven, and the generator was late for 69 to 87% of the time. So it says nothing about P5. |
