@@ -41,7 +41,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 ## Second reading of the later changes
 
 Another model that wrote none of the product read the changed and removed lines of the test files, harnesses and fault scenarios from 647271a3 to 51a3a68e,
-and the removed assertions of unit tests. It did not read the benchmarks, the scale scenarios or the fuzz targets.
+and the removed assertions of unit tests. It did not read the benchmarks, the scale scenarios or the other fuzz targets.
 
 | Test | Before | After | Verdict |
 |---|---|---|---|
@@ -62,6 +62,7 @@ and the removed assertions of unit tests. It did not read the benchmarks, the sc
 | The start of `test_admission.py` | The limit begins once the gateway has a new chain | Once the agents have it too | As strict as its stated precondition, and 80% is required again. The case that the wait excludes has its own test, which requires only progress. |
 | A gateway's restart on a tenth of the radio | An expected failure | Passes the same limit | Stricter. The restart of both gateways is the new expected failure. |
 | The simulated operator's site of a robot | From acknowledged moves | Also from three equal reads, after a move was pruned unacknowledged | As strict: three include a correct replica, and no other case changes. |
+| The last request of the fuzz target `flow_control.rs` | Chunk 40 | A chunk that no step requests | Justified: the budget for repeated content may delay chunk 40. |
 | The code mutant `vote-before-staged-block` | Removes one wait | Removes both | Justified if each wait suffices alone. The first has its own mutant, `tasks-out-of-order`, and the second has none. |
 
 ## The proxy's tests

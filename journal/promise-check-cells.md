@@ -75,6 +75,7 @@ All ran on four cores of a shared machine. "Margin" is the least time between th
 | 6 | 3dce802c | 20; 120 | 131 | 27,287 | 13,241; 15,087 | 568 ms | Passed |
 | 5 | With the fix | 20; 120 | 133 | 17,536 | 8,174; 11,665 | 621 ms | Passed. A seed does not fix the timing, so the fix has its own test. |
 | 13 | The same | 125; 800 | 664 | 74,167 | 34,096; 55,386 | 400 ms | Passed |
+| 21 | 51a3a68e | 51; 400 | 270 | 35,917 | 17,339; 25,215 | 479 ms | Passed. The product changed afterwards, first in 726ee916. |
 
 A moved robot's agent took up to 65 s to follow (seed 12). It looks for its new cell as rarely as every 16 s, and the faults cut a WAN link for a third of that time.
 No document bounds this, and the robot was slow meanwhile.
@@ -85,3 +86,4 @@ No document bounds this, and the robot was slow meanwhile.
 |--:|---|---|--:|---|
 | 9501 | 9b73eea7 | Small | 1,902 ms | Passed |
 | 9502 | 2428dcd8 | Full: 4,000 robots, 48 faults | 1,940 ms | **Failed** `renewal_latency` with a p99 of 1.5 s, and passed every other check. It had four busy cores instead of seven, and the generator was late for 69 to 87% of the time. So it says nothing about P5. |
+| 9503 | 51a3a68e | Small | 1,784 ms | Passed |
