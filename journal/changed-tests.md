@@ -14,6 +14,7 @@ It ran nothing. The rows marked * come from an earlier comparison with 93a7c78, 
 | Proof that `overload` overloads | The channel is 80% busy | Robots are limited for 80% of the time | Admission leaves the channel about 70% busy, but robots that shed without need would also pass. The capacity is still half of the measured demand. |
 | The `--control` runs of the converted scripts* | Repeated a test without its trigger | Deleted | No run shows that the trigger alone causes a failure. |
 | The benchmark of 200 real agents | 12 Mbit/s | 50 Mbit/s, and a tolerance of 10% instead of 15% on bytes | Weaker, and the old rate would fail: the agents [disagree with the simulator](network-emulation.md#with-syncs) on slower channels. |
+| Outstanding certificates behind a narrow downlink (`test_admission.py`, a new test, 74c62d0f) | All of six agents within 120 s | Half of twelve within 150 s, and an expected failure for all of six within 20 s | Weaker: no passing test requires that every agent gets through. [The bug](bugs/narrow-downlink-ends-all-leases.md) stays open. |
 | The fixed crowded zone* | An expected failure | Three seeds in each of two tests | Other seeds are untested. |
 
 ## Justified by a change of the design
