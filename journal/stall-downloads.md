@@ -41,6 +41,8 @@ In real time, one site of 5,000 robots ran with its servers on ten cores, altern
 
 The host withheld CPU time in the last run only, as most hosts of the large run did. **So some of its sites would still miss 500 ms, and it was not repeated.**
 
+After later changes of the robot's pacing, 17 other seeds had at most 480 ms, and [one site took 1,500](bugs/small-site-recovers-late.md).
+
 ## What it costs
 
 The advice assumes an idle channel. A gateway cannot see a smaller share before a queue forms: the advised delay is 0 to 12 ms on an idle channel, and 4 to 24 on a tenth.

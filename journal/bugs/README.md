@@ -4,13 +4,14 @@
 `- **Status:**`, whose first words are one of the headings below. A bug is obsolete once the
 mechanism or the release that had it is gone.
 
-## Open (5)
+## Open (6)
 
 - [A revocation during a burst on slow links takes over 3 s](burst-delays-revocation-on-slow-links.md)
 - [An empty replica cannot rejoin beside two that withhold votes](empty-replica-cannot-rejoin-beside-two-faulty.md)
 - [Hundreds of commands at once exceed their timeout](parallel-revocations-exceed-timeout.md)
 - [A revocation's deadline excludes its wait behind a committing backlog](revocation-deadline-excludes-backlog.md)
 - [A site's move to another cell ends the pauses of its retired vehicles](site-move-ends-retired-pauses.md)
+- [A small site rarely needs 1.5 s to recover from a stall](small-site-recovers-late.md)
 
 ## Partly fixed (9)
 

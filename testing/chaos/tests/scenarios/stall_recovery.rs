@@ -19,17 +19,29 @@ fn dense_access_point_recovers_from_a_stall_within_200_ms() {
     }
 }
 
+fn run_stall_among_decisions(seed: u64) -> Report {
+    let overrides = format!("seed = {seed}\n virtual_time = true");
+    let report =
+        Scenario::read_file("scale/stall-among-decisions", &overrides).run_without_violation();
+    // A push of chain values alone takes at most 120 ms.
+    report.assert_at_least("recovery_ms", 150.0);
+    report
+}
+
 #[test]
 #[ignore = "takes over 10 s"]
 fn sites_that_need_a_download_recover_from_a_stall_within_500_ms() {
     for seed in [6, 8, 11] {
-        let overrides = format!("seed = {seed}\n virtual_time = true");
-        let report =
-            Scenario::read_file("scale/stall-among-decisions", &overrides).run_without_violation();
-        // A push of chain values alone takes at most 120 ms.
-        report.assert_at_least("recovery_ms", 150.0);
-        report.assert_at_most("recovery_ms", 500.0);
+        run_stall_among_decisions(seed).assert_at_most("recovery_ms", 500.0);
     }
+}
+
+#[test]
+#[ignore = "takes over 10 s"]
+#[should_panic(expected = "known bug small-site-recovers-late")]
+fn every_small_site_recovers_from_a_stall_within_500_ms() {
+    let (report, limits) = (run_stall_among_decisions(312), [("recovery_ms", 500.0)]);
+    assert_targets("small-site-recovers-late", &report, &limits);
 }
 
 /// Runs two access points of `stall-on-a-tenth` on three seeds, with the keys in `fault` instead of its stall.
