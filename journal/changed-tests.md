@@ -79,6 +79,8 @@ A model that wrote none of the first three changes read and ran them.
 
 ## Restored
 
+- The shared console's test expected the replicas to reject a revocation at another site. A limited key's command line now refuses it first, so the test asserts that, and then the
+  replicas' rejection with a key that reads all sites. This has no second reader.
 - The restart of a site's only gateway passes at round trips of 40, 60 and 100 ms, and false echoes pass on 20 of 20 seeds.
 - `test_admission.py` requires leases for 80% of the time again. It first waits for hash chains that outlast its measurement, and now also until the agents hold them, because
   [new ones cannot fit its link](bugs/narrow-downlink-ends-all-leases.md). Its limit, windows and workload are unchanged. A second test starts with all certificates outstanding, and requires half of them.

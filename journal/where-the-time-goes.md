@@ -120,3 +120,41 @@ The undisturbed sites differ between the runs. A [later analysis](stall-download
 
 Gateways now push a stall's end with the spread of its downloads, and pace starts by access point. A [rehearsal](stall-downloads.md) on one machine predicts that 15 to 35 of the
 300 sites still miss 500 ms, and a boot of 500 ms. It cannot show what 650 gateways do behind the same replicas, on hosts of unequal speed. The layout stays the same.
+
+That run was far worse at every site. So a further question is whether the replicas' hosts or the new code caused it. The smallest answer is a rehearsal with the
+same programs, scenario and links: fresh replica hosts, all gateways and decisions, and four fleet hosts at their final load.
+
+## Commit 726ee916
+
+The same layout with seed 303, 633 gateways and other hosts: one run, with 36.3 million renewals and without a violation.
+
+| Phase | Limit | Typical | Slowest 1% | Half of the sites | 90% | Last | The 124 sites on undisturbed hosts: half, 90%, last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| Boot to first lease | 130 | | 1,400 | | | | |
+| Renewal, steady | 38; p99 53 | 101 | 934 | 918 | 967 | never | 643, 946, 1,286 |
+| Renewal, 5,000 revocations | the same | 129 | 1,704 | 1,311 | 1,769 | never | 1,237, 1,745, 2,040 |
+| Renewal after the stall | the same | 91 | 190 | 173 | 193 | 852 | 170, 179, 217 |
+| Submission to distrust, steady | 88 | | 315 | 142 | 241 | 937 | |
+| The same, 5,000 revocations | 88 | | 3,883 | 3,435 | 3,905 | 4,109 | |
+| Acknowledgement, steady | 830 | | 3,457 | 2,845 | 3,514 | 3,719 | |
+| Recovery from a 3 s stall | 71 | | | 1,980 | 2,590 | never | 1,770, 2,480, 3,990 |
+
+Sites on undisturbed hosts missed too, so the cause is at the replicas.
+
+| | 257bec42 | 726ee916 | The rehearsal of 726ee916 |
+|---|--:|--:|--:|
+| Correct replicas that lost about a third or more of their CPU time | 0 | 2 | 1 |
+| Datagrams that a replica sends a second | 27,000 | 26,000 | |
+| Blocks a second: steady, burst | 4.0 | 2.5, 1.5 | 4.0, 3.2 |
+| Median site's renewal p99: steady, burst | 125, 142 | 918, 1,311 | 163, 191 |
+| Acknowledgement p99: steady, burst | 1,278, 1,425 | 3,457, 5,636 | 1,278, 3,162 |
+| Blocks in the first second after the stall | 4 | 1 | 1 |
+| Robots without a lease, 0.4 to 0.7 s after the stall, % | 14 | 23 | 1 |
+| Recovery of whole sites, peers included | median 290 | median 1,980 | 670 to 2,330 in eight sites |
+
+- **The hosts are the likely cause, but this is not proved.** The rehearsal also drew a disturbed replica host, so neither run is a clean control. The consensus crate did not
+  change between the commits, and the replica's attester and the gateway's subscriber changed only in their names and backoff type.
+- **A slow correct replica is a third fault.** Every block and lease needs it. When blocks are late, R8 stops the attestation of sites with a waiting revocation: 13 to 16 of them after the stall.
+- **The attester has no reserve while a million robots boot.** Time signatures kept it 80 to 100% busy for about 10 s even at 257bec42. On the disturbed hosts that lasted into the first 6 s of the
+  measurement, which has its highest steady latency. Signing the time on another thread was not tried.
+- The rehearsal ran only four hosts' robots, so its eight partial sites lacked their neighbours and count only for renewals.

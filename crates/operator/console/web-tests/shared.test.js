@@ -161,8 +161,16 @@ test("neither the console nor a thief of its key adds trust, retires or changes 
     () => revokeRobot("spare-1", "--block-unknown"),
     ({ stdout, stderr }) => /the role of this key cannot block an ID/.test(stdout + stderr),
   );
-  // The command line leaves the check of a revocation's site to the replicas.
+  assert.throws(
+    () => revokeRobot("south-0001"),
+    ({ stdout, stderr }) => /does not include the site of this ID/.test(stdout + stderr),
+  );
+  // If the key can read the robot, the command line leaves the check of its site to the replicas.
+  const setReadLimit = (option) =>
+    cluster.runProgram("operator", "set-limits", "floor-console", option, "--reason", "test", "--yes");
+  setReadLimit("--read-all-sites");
   assert.throws(() => revokeRobot("south-0001"));
+  setReadLimit("--read-own-sites");
   assert.equal(getLastDecision("south-0001").result, "rejected");
 });
 
