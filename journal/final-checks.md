@@ -99,3 +99,18 @@ A model that wrote none of the changes read every changed test. It found two fau
 Three tests are looser on purpose. Suspensions for a proven fault end after 2 s without a quorum instead of 400 ms. A replica that withholds an epoch
 change is replaced after 1 s instead of 300 ms. The roaming test failed on one seed with 300 robots (0.82% against 0.8), and now runs the
 scenario's own 1,000 with the same limits.
+
+## Version 0.5.0
+
+The [promise check](promise-check-cells.md), the [models, seeds and fuzzing](model-coverage.md) and the [comparison of releases](release-comparison.md) have their own entries.
+
+| Check | Commit | Result |
+|---|---|---|
+| `testing/upgrade/run-playbook` from the packages of 93a7c78, at a load average of about 90 | 257bec42 | 119 decisions, none failed or lost. The 12 robots were slow once, for 1.1 s. |
+| Every subcommand and option in the help of 0.4.0 | 257bec42 | Of 915, only `backup restore` and its options are gone. The changelog has the step. |
+| The C header's names, and each identifier in the manual of 0.4.0 | 257bec42 | All remain, except one variable of a test script. |
+| The tests of 0.4.0's bindings, lifts and Fast DDS node, with its C programs, against the new libraries and programs | 257bec42 | They pass, with `--neighbours 10` for `qlease dev`, as the changelog says. |
+| Its other tests of ROS 2 and of released interfaces | 257bec42 | Three failed and two files did not load: they use three removed settings, or the adapter's undocumented modules. With the changelog's step and 0.4.0's adapter on the new library, all 67 pass. |
+| `cargo install --git`, also without `--locked`, and the README's commands in an empty directory | 0f301331 | 4,000 robots ran, and the revocation was acknowledged. |
+| `soak.toml` with 400 robots | 257bec42 | 1,500 decisions, all acknowledged, and no violation |
+| `.ci/run` | b31f21f2 | 751 of 755 jobs passed. Two tests had not followed a changed refusal and a changed sentence of the runbook. The others were the renewals during key rotations, and the jittery path. |
