@@ -24,4 +24,20 @@ A replica that lacks the addition omits the key too. At first an omission counte
 nothing, and five lagging ones could make a key known again. Each list now has its log sequence, and an omission counts from the least sequence of the confirmation on.
 A false sequence can only hide modes. The lists also have the time until each key's end, which an isolated gateway enforces on its monotonic clock.
 
+## Announcements
+
+An idle gateway polled every 20 s, so it missed a removal from the last 20 s before its uplink failed. These figures are computed, not measured, for 2,000 gateways, two lists each,
+and 100 operators, whose list has about 3.5 kB.
+
+| Option | Requests at each replica | On an uplink | Window |
+|---|---|---|---|
+| Poll every 20 s | 200 a second | 10 kbit/s | 20 s |
+| Poll every second, as for a busy reader | 4,000 a second, on the ledger's thread | 200 kbit/s, which is 40% of the smallest uplink | 1 s |
+| Poll at each new site version | None | None | Unchanged, because operators are in no site's header |
+| Also poll when a replica announces a change (chosen) | 4,000 more for each change | 25 kB for each change | 1.5 round trips |
+
+A replica hashes the count of removed operators and withdrawn gateway keys, and the operators' limits. When the hash changes, it sends `ReadersChanged` with its log sequence to each served
+gateway, and later to each new subscription, which covers a feed that was closed meanwhile. The gateway asks that replica alone, while its latest list is older. So a reconnection without a change
+costs no request, and a faulty replica causes only its own lists: 4 kB/s, or one other response of up to 160 kB in 20 s. One list now also suffices for an earlier end, as for an omission.
+
 What remains is [impossible to fix](bugs/isolated-gateway-keeps-removed-operator.md).

@@ -108,3 +108,28 @@ def test_isolated_gateway_refuses_a_key_at_its_end(cluster: Cluster) -> None:
     drop_packets(f"ip daddr {UPLINK_IP}")
     wait_until(lambda: not has_mode_access(viewer), "the gateway refuses the key", 60)
     assert has_mode_access(cluster)
+
+
+def test_idle_gateway_learns_a_removal_before_its_uplink_fails(cluster: Cluster) -> None:
+    def count_key_changes() -> int:
+        return cluster.gateways[0].read_log().count("keys changed request=GetOperatorKeys")
+
+    def remove_operator(name: str) -> None:
+        previous_count = count_key_changes()
+        cluster.submit_change("operator remove", name)
+        wait_until(lambda: count_key_changes() > previous_count, "the gateway drops the key", 8)
+
+    unused_addresses = [f"127.0.0.1:{7700 + index}" for index in range(7)]
+    cluster.start_gateways(1)
+    cluster.add_operator("ida", role="viewer")
+    viewer = cluster.add_operator("eva", role="viewer")
+    viewer = viewer.copy_operator("isolated", replica_addresses=unused_addresses)
+    wait_until(lambda: has_mode_access(viewer), "the gateway accepts the key")
+    # A reader would cause a poll, so this reads the log.
+    # Polls at 20 s find only one in time.
+    remove_operator("ida")
+    remove_operator("eva")
+    drop_packets(f"ip daddr {UPLINK_IP}")
+    time.sleep(2.5)
+    assert not has_mode_access(viewer)
+    assert has_mode_access(cluster)

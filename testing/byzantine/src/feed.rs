@@ -154,6 +154,7 @@ impl Feed {
             | FeedMessage::Key(_)
             | FeedMessage::SealedClosing(..)
             | FeedMessage::PendingRevocations { .. }
+            | FeedMessage::ReadersChanged(_)
             | FeedMessage::UnknownSite
             | FeedMessage::Refused(_) => None,
         }

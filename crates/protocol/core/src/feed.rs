@@ -159,6 +159,8 @@ pub enum FeedMessage {
         #[borsh(deserialize_with = "read_bounded_vec::<_, _, PENDING_INDEX_COUNT_MAX>")]
         indexes: Vec<GrantIndex>,
     },
+    /// The replica's lists of report readers from before this log sequence may give a key too much access.
+    ReadersChanged(u64),
 }
 
 /// Why a replica withholds a site's feed. It reveals nothing about the site.

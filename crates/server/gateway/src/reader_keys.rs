@@ -38,6 +38,13 @@ pub(crate) struct KeyList {
     pub(crate) readers: ReaderList,
 }
 
+impl KeyList {
+    fn compute_end(&self, key: &Digest) -> Option<MonotonicTime> {
+        let remaining = Duration::from_millis((*self.readers.keys.get(key)?)?);
+        Some(self.requested_at + remaining.min(REMAINING_DURATION_MAX))
+    }
+}
+
 /// The least values among the lists that last confirmed a key.
 #[derive(Debug)]
 struct Confirmation {
@@ -61,6 +68,17 @@ impl ReaderKeys {
         replica: ReplicaId,
         list: KeyList,
     ) {
+        let previous = self.latest_lists.get(&replica);
+        if previous.is_some_and(|previous| previous.requested_at > list.requested_at) {
+            return;
+        }
+        // One replica can shorten a key's access, as it can end it by an omission.
+        for (key, confirmation) in &mut self.known_keys {
+            if list.readers.sequence >= confirmation.sequence {
+                let ends = confirmation.ends_at.into_iter();
+                confirmation.ends_at = ends.chain(list.compute_end(key)).min();
+            }
+        }
         self.latest_lists.insert(replica, list);
         let lists = self.latest_lists.values();
         let listed = BTreeSet::from_iter(lists.clone().flat_map(|list| list.readers.keys.keys()));
@@ -91,6 +109,11 @@ impl ReaderKeys {
         }
     }
 
+    /// Returns the log sequence of the latest list of `replica`, or 0 without one.
+    pub(crate) fn get_sequence(&self, replica: ReplicaId) -> u64 {
+        (self.latest_lists.get(&replica)).map_or(0, |list| list.readers.sequence)
+    }
+
     pub(crate) fn count_known_keys(&self) -> usize {
         self.known_keys.len()
     }
@@ -114,13 +137,9 @@ impl ReaderKeys {
         if lists.clone().count() < bundle.get_quorum_size() {
             return None;
         }
-        let compute_end = |list: &KeyList| {
-            let remaining = Duration::from_millis(list.readers.keys[key]?);
-            Some(list.requested_at + remaining.min(REMAINING_DURATION_MAX))
-        };
         Some(Confirmation {
             sequence: lists.clone().map(|list| list.readers.sequence).min()?,
-            ends_at: lists.filter_map(compute_end).min(),
+            ends_at: lists.filter_map(|list| list.compute_end(key)).min(),
         })
     }
 }
@@ -213,6 +232,14 @@ mod tests {
                 (9999, "", Known),
                 (10_000, "++.....", Refused),
             ],
+            // Only one replica reports an earlier end before the outage.
+            &[
+                (0, "+++++++", Confirmed),
+                (3000, "e", Known),
+                (13_000, "", Refused),
+            ],
+            // The answer to an earlier request does not replace an omission.
+            &[(5, "-", Refused), (4, "+++++", Refused)],
             &[(0, "+++++++", Confirmed), (3_600_000, "--.....", Refused)],
         ] {
             let mut keys = ReaderKeys::default();

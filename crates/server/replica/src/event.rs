@@ -35,6 +35,8 @@ pub(crate) enum LedgerEvent {
     /// The durable gateway keys. They precede the site versions of their blocks, so a withdrawn key
     /// reads none of those.
     GatewayKeys(Arc<GatewayKeys>),
+    /// A key may have lost access to gateways' reports, at this durable log sequence or before it.
+    ReadersChanged(u64),
     /// The next durable version of a site. Each is an event of its own, so that its frames leave
     /// while the attester signs those of the block's later sites.
     SiteChanged(CommittedVersion),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use qlease_clock::read_monotonic_time;
 use qlease_config::HostAddress;
+use qlease_core::feed::FeedMessage;
 use qlease_core::{MonotonicTime, ReplicaId, TimeNonce};
 use qlease_net::{Endpoint, Identity, NetError, Protocol, ServerKey};
 use tokio::sync::{mpsc, watch};
@@ -107,6 +108,10 @@ impl FeedDriver {
         link.record_event(now, &event);
         let result = match event {
             FeedInput::Frame(size, message) => {
+                if let Ok(FeedMessage::ReadersChanged(sequence)) = message {
+                    let changes = &self.shared.reader_changes[usize::from(replica.0)];
+                    set_if_changed(changes, sequence);
+                }
                 self.subscriber.handle_frame(now, replica, size, message)
             }
             FeedInput::Datagram(datagram) => {

@@ -10,6 +10,7 @@ use qlease_core::bundle::REPLICA_COUNT_MAX;
 use qlease_core::{Backoff, Digest, ReplicaId, TrustBundle};
 use qlease_registry::{Request, Response};
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::fetches::ReplicaClient;
@@ -20,6 +21,9 @@ const REQUEST_INTERVAL_MIN: Duration = Duration::from_secs(1);
 
 /// The interval between requests without a reader. A reader may first come during an outage.
 const POLL_INTERVAL: Duration = Duration::from_secs(20);
+
+/// Limits the lists that a replica's announcements cause to 4 kB/s, because it may be faulty.
+const REQUEST_INTERVAL_PER_KEY: Duration = Duration::from_millis(10);
 
 /// The replicas, as a poll sees them.
 pub(super) trait KeySource: Send + Sync + 'static {
@@ -63,6 +67,10 @@ impl KeyPoll {
     pub(super) async fn poll_periodically(self: Arc<Self>) -> io::Result<()> {
         while self.client.shared.check_readiness().is_err() {
             sleep(REQUEST_INTERVAL_MIN).await;
+        }
+        let mut tasks = JoinSet::new();
+        for (replica, changes) in (0..).map(ReplicaId).zip(&self.client.shared.reader_changes) {
+            tasks.spawn(self.clone().follow_changes(replica, changes.subscribe()));
         }
         let mut backoff = Backoff::new(REQUEST_INTERVAL_MIN, POLL_INTERVAL);
         loop {
@@ -133,6 +141,22 @@ impl<S: KeySource> KeyPoll<S> {
         self.keys.borrow().has_confirmed_any_key()
     }
 
+    /// Requests the list of `replica` whenever its latest one precedes the log sequence in `changes`.
+    async fn follow_changes(
+        self: Arc<Self>,
+        replica: ReplicaId,
+        mut changes: watch::Receiver<u64>,
+    ) {
+        let is_outdated = |sequence: &u64| self.keys.borrow().get_sequence(replica) < *sequence;
+        while changes.wait_for(is_outdated).await.is_ok() {
+            // A response that is no list can have any size.
+            let delay = (self.fetch_list(replica).await).map_or(POLL_INTERVAL, |key_count| {
+                REQUEST_INTERVAL_MIN.max(REQUEST_INTERVAL_PER_KEY * key_count as u32)
+            });
+            sleep(delay).await;
+        }
+    }
+
     /// Returns the start of the newest pending request.
     fn start_due_requests(self: &Arc<Self>) -> Option<Instant> {
         let (now, bundle) = (Instant::now(), self.client.get_bundle());
@@ -157,32 +181,38 @@ impl<S: KeySource> KeyPoll<S> {
     }
 
     async fn request_list(self: Arc<Self>, replica: ReplicaId) {
-        let (requested_at, epoch) = (read_monotonic_time(), self.client.get_bundle().epoch);
-        let response = self
-            .client
-            .send_request(replica, self.request.clone())
-            .await;
-        let bundle = self.client.get_bundle();
-        self.keys.send_modify(|keys| {
-            if let Some(Response::OperatorKeys(readers) | Response::SiteGatewayKeys(readers)) =
-                response
-            {
-                let previous_count = keys.count_known_keys();
-                let list = KeyList {
-                    epoch,
-                    requested_at,
-                    readers,
-                };
-                keys.record_list(read_monotonic_time(), &bundle, replica, list);
-                let key_count = keys.count_known_keys();
-                if key_count != previous_count {
-                    tracing::info!(request = ?self.request, key_count, "the readers' keys changed");
-                }
-            }
+        self.fetch_list(replica).await;
+        self.keys.send_modify(|_| {
             if let Some(last) = &mut self.last_requests.lock()[usize::from(replica.0)] {
                 last.is_pending = false;
             }
         });
+    }
+
+    /// Requests and records the list of `replica`, and returns its key count.
+    async fn fetch_list(&self, replica: ReplicaId) -> Option<usize> {
+        let (requested_at, epoch) = (read_monotonic_time(), self.client.get_bundle().epoch);
+        let response = self.client.send_request(replica, self.request.clone());
+        let (Response::OperatorKeys(readers) | Response::SiteGatewayKeys(readers)) =
+            response.await?
+        else {
+            return None;
+        };
+        let (bundle, listed_count) = (self.client.get_bundle(), readers.keys.len());
+        self.keys.send_modify(|keys| {
+            let previous_count = keys.count_known_keys();
+            let list = KeyList {
+                epoch,
+                requested_at,
+                readers,
+            };
+            keys.record_list(read_monotonic_time(), &bundle, replica, list);
+            let key_count = keys.count_known_keys();
+            if key_count != previous_count {
+                tracing::info!(request = ?self.request, key_count, "the readers' keys changed");
+            }
+        });
+        Some(listed_count)
     }
 }
 
@@ -203,6 +233,8 @@ mod tests {
         /// When each of the first replicas answers. The others never do.
         delays_ms: Vec<u64>,
         request_count: AtomicUsize,
+        /// The number of keys in a list besides [`LISTED_KEY`].
+        other_key_count: AtomicUsize,
     }
 
     impl KeySource for ScriptedReplicas {
@@ -216,9 +248,11 @@ mod tests {
                 Some(&delay_ms) => sleep(Duration::from_millis(delay_ms)).await,
                 None => std::future::pending().await,
             }
+            let other_keys = (0..self.other_key_count.load(Ordering::Relaxed))
+                .map(|index| Digest::compute("test key", &index));
             Some(Response::OperatorKeys(qlease_registry::ReaderList {
                 sequence: 1,
-                keys: [(LISTED_KEY, None)].into(),
+                keys: (other_keys.chain([LISTED_KEY]).map(|key| (key, None))).collect(),
             }))
         }
     }
@@ -228,6 +262,7 @@ mod tests {
             bundle: Arc::new(TestCluster::new(1).bundle),
             delays_ms: delays_ms.to_vec(),
             request_count: AtomicUsize::new(0),
+            other_key_count: AtomicUsize::new(0),
         };
         KeyPoll::new(replicas, Request::GetOperatorKeys)
     }
@@ -251,6 +286,29 @@ mod tests {
             }
             let request_count = poll.client.request_count.load(Ordering::Relaxed);
             assert_eq!(request_count, expected_count, "{delays_ms:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn announcement_causes_requests_to_its_replica_at_a_bounded_rate() {
+        // The lists have the sequence 1, so an announcement of 2 is false.
+        for (sequence, other_key_count, expected_count) in
+            [(0, 0, 0), (1, 0, 1), (2, 0, 15), (2, 999, 2)]
+        {
+            let (poll, changes) = (create_poll(&[10; 7]), watch::Sender::new(0));
+            (poll.client.other_key_count).store(other_key_count, Ordering::Relaxed);
+            tokio::spawn(
+                poll.clone()
+                    .follow_changes(ReplicaId(0), changes.subscribe()),
+            );
+            sleep(Duration::from_secs(1)).await;
+            changes.send_replace(sequence);
+            sleep(Duration::from_secs(15)).await;
+            let request_count = poll.client.request_count.load(Ordering::Relaxed);
+            assert_eq!(
+                request_count, expected_count,
+                "{sequence} {other_key_count}"
+            );
         }
     }
 

@@ -137,6 +137,8 @@ struct Shared {
     epoch: watch::Sender<Epoch>,
     /// Whether each replica's feed is connected.
     feed_connections: [watch::Sender<bool>; REPLICA_COUNT_MAX],
+    /// The log sequence at which each replica last announced a change of the reports' readers.
+    reader_changes: [watch::Sender<u64>; REPLICA_COUNT_MAX],
     status_table: Arc<StatusTable>,
     contact_store_status: watch::Sender<contacts::StoreStatus>,
     storage_failures: Mutex<StorageFailures>,
@@ -220,6 +222,7 @@ impl Server {
             catalog: CatalogLock(RwLock::new(Catalog::new(site, &bundle, seed))),
             epoch: watch::Sender::new(bundle.epoch),
             feed_connections: Default::default(),
+            reader_changes: Default::default(),
             status_table: Arc::new(status_table),
             contact_store_status: watch::Sender::default(),
             storage_failures: Mutex::default(),

@@ -349,6 +349,8 @@ impl Subscriber {
                 feed.connection.epoch.announced = Some(epoch);
                 return Ok(());
             }
+            // The runtime passes it to the key polls.
+            FeedMessage::ReadersChanged(_) => return Ok(()),
             FeedMessage::UnknownSite => return Err(FeedError::UnknownSite),
             FeedMessage::Refused(refusal) => return Err(refusal.into()),
         };

@@ -83,6 +83,16 @@ impl Attester {
         }
     }
 
+    /// Makes each served gateway request the lists of its reports' readers.
+    pub(super) fn announce_reader_change(&mut self, sequence: u64) {
+        self.reader_change_sequence = Some(sequence);
+        for (&link, subscription) in &self.subscriptions {
+            if subscription.access == Some(Ok(())) {
+                (self.outbox).send_message(link, &FeedMessage::ReadersChanged(sequence));
+            }
+        }
+    }
+
     /// The only path by which a link joins a site's subscribers.
     fn update_feed(&mut self, now: ClockReading, link: LinkId) {
         let (Some(keys), Some(subscription)) =
@@ -100,6 +110,9 @@ impl Attester {
         }
         if !was_served && subscription.nonce_root.is_some() {
             self.time_requests.push_back(link);
+        }
+        if !was_served && let Some(sequence) = self.reader_change_sequence {
+            (self.outbox).send_message(link, &FeedMessage::ReadersChanged(sequence));
         }
         let site = self
             .sites

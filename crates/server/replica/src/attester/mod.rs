@@ -88,6 +88,8 @@ pub(crate) struct Attester {
     filters: BTreeMap<LinkId, FeedFilter>,
     /// `None` while the replica has no state, and thus serves no feed.
     gateway_keys: Option<Arc<GatewayKeys>>,
+    /// The sequence of the last [`LedgerEvent::ReadersChanged`].
+    reader_change_sequence: Option<u64>,
     epoch_feed: EpochFeed,
     receipts: ReceiptQueue,
     deltas: DeltaQueue,
@@ -121,6 +123,7 @@ impl Attester {
             subscriptions: BTreeMap::new(),
             filters: BTreeMap::new(),
             gateway_keys: None,
+            reader_change_sequence: None,
             epoch_feed: EpochFeed::default(),
             receipts: ReceiptQueue::default(),
             deltas: DeltaQueue::default(),
@@ -195,6 +198,7 @@ impl Attester {
                 };
             }
             LedgerEvent::GatewayKeys(keys) => self.set_gateway_keys(now, keys),
+            LedgerEvent::ReadersChanged(sequence) => self.announce_reader_change(sequence),
             LedgerEvent::SiteChanged(version) => self.publish_versions(now, version),
             LedgerEvent::Committed { height } => {
                 // A log that is loaded from storage has no `Stored` event.

@@ -6,12 +6,13 @@ use qlease_registry::DecisionRecord;
 
 use super::context::Context;
 use super::evidence::Violation;
+use super::gateways::publish_access;
 use super::mempool::Mempool;
 use super::records::DISK_STATUS;
 use super::recovery::Recovery;
 use super::state::{Batch, State};
 use crate::ReplicaError;
-use crate::event::{CommittedVersion, LedgerEvent};
+use crate::event::CommittedVersion;
 use crate::message::{Nonce, Payload};
 
 /// The effects of blocks that are durable.
@@ -80,9 +81,7 @@ pub(super) fn store_batch(
     context.commit_blocks(height, batch.writes)?;
 
     // R1, R2: only now that the blocks are durable does anybody learn of their effects.
-    context.events.push_back(LedgerEvent::GatewayKeys(
-        state.registry.gateway_keys().clone(),
-    ));
+    publish_access(context, &state.registry);
     Ok(Some(StoredBatch {
         height,
         commit_round,

@@ -35,6 +35,8 @@ pub(super) struct Context {
     pub(super) outbox: Outbox,
     pub(super) incoming_transfers: IncomingTransfers,
     pub(super) events: VecDeque<LedgerEvent>,
+    /// The state that the last [`LedgerEvent::ReadersChanged`] announced.
+    pub(super) reader_restriction_hash: Option<qlease_core::Digest>,
     pub(super) evidence: EvidenceLog,
     pub(super) metrics: Arc<Metrics>,
     pub(super) cluster_clock: ClusterClock,
@@ -70,6 +72,7 @@ impl Context {
             disk,
             outbox: Outbox::default(),
             events: VecDeque::new(),
+            reader_restriction_hash: None,
             evidence: EvidenceLog::new(metrics.clone()),
             metrics,
             cluster_clock,

@@ -6,8 +6,10 @@ use qlease_core::zone_names::{ZoneStatement, ZoneTable};
 use qlease_core::{Digest, RobotId, SiteId, WallTime};
 use qlease_registry::{Operator, OperatorLimits, ReaderList, Registry, Response};
 
+use super::context::Context;
 use super::phase::Phase;
 use crate::ReplicaOptions;
+use crate::event::LedgerEvent;
 use crate::link::LinkId;
 
 #[derive(Default)]
@@ -35,6 +37,28 @@ impl Gateways {
             .map(|(link, site)| (*site, link.get_key_hash()))
             .collect()
     }
+}
+
+/// Tells the attester who may read feeds in the durable `registry`, and whether the report readers changed.
+pub(super) fn publish_access(context: &mut Context, registry: &Registry) {
+    let keys = registry.gateway_keys().clone();
+    context.events.push_back(LedgerEvent::GatewayKeys(keys));
+    let hash = hash_reader_restrictions(registry);
+    if std::mem::replace(&mut context.reader_restriction_hash, hash) != hash {
+        let sequence = registry.log_head().sequence;
+        (context.events).push_back(LedgerEvent::ReadersChanged(sequence));
+    }
+}
+
+/// Hashes the removals and limits of keys, if there are any. A new reader itself causes a gateway's poll.
+fn hash_reader_restrictions(registry: &Registry) -> Option<Digest> {
+    let configuration = registry.get_configuration();
+    let removal_count = configuration.removed_operator_keys.len()
+        + registry.gateway_keys().get_withdrawn_keys().len();
+    let limits = (configuration.operators.iter()).map(|(key, operator)| (key, &*operator.limits));
+    let limits = Vec::from_iter(limits.filter(|(_, limits)| !limits.is_default()));
+    (removal_count > 0 || !limits.is_empty())
+        .then(|| Digest::compute("qlease/reader-restrictions", &(removal_count, limits)))
 }
 
 /// Returns whether the key with `key_hash` may read the feed of some site.

@@ -7,6 +7,7 @@ use qlease_consensus::CommittedBlock;
 use qlease_core::{Epoch, MonotonicTime, ReplicaId};
 use qlease_registry::DecisionRecord;
 
+use super::gateways::publish_access;
 use super::phase::{Log, Phase};
 use super::reconfiguration::CertifiedChange;
 use super::recovery::Stage;
@@ -156,9 +157,7 @@ impl Ledger {
         }
         let epoch = state.registry.get_trust_bundle().epoch;
         let voter = Voter::new(&self.context.options, &state, &votes)?;
-        self.context.events.push_back(LedgerEvent::GatewayKeys(
-            state.registry.gateway_keys().clone(),
-        ));
+        publish_access(&mut self.context, &state.registry);
         self.context
             .publish_commit(state.tip.height, state.list_current_versions());
         (self.reconfiguration).announce_next_keys(&mut self.context, &state.registry);

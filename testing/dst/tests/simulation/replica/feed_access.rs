@@ -228,6 +228,39 @@ fn replica_with_an_old_or_empty_disk_sends_a_withdrawn_key_no_later_grant() {
 }
 
 #[test]
+fn withdrawal_is_announced_once_to_each_served_gateway() {
+    let take_announcements = |cluster: &mut ReplicaCluster, key_hash| {
+        let mut messages = take_messages(cluster, key_hash);
+        messages.retain(|message| matches!(message, FeedMessage::ReadersChanged(_)));
+        messages
+    };
+    let (mut cluster, third_key) = (ReplicaCluster::start(), Digest([3; 32]));
+    cluster.decide_command(create_addition(
+        "north",
+        &[FIRST_KEY, SECOND_KEY, third_key],
+    ));
+    request_feed(&mut cluster, SECOND_KEY, "north");
+    assert_eq!(take_announcements(&mut cluster, SECOND_KEY), []);
+
+    cluster.decide_command(create_withdrawal(&[FIRST_KEY]));
+    let announcements = take_announcements(&mut cluster, SECOND_KEY);
+    let Response::SiteGatewayKeys(list) =
+        send_request(&mut cluster, SECOND_KEY, Request::GetSiteGatewayKeys)
+    else {
+        panic!("expected the site's gateway keys");
+    };
+    assert_eq!(announcements, [FeedMessage::ReadersChanged(list.sequence)]);
+    cluster.decide_command(create_enrolment(1));
+    assert_eq!(take_announcements(&mut cluster, SECOND_KEY), []);
+
+    // These subscribe after the withdrawal.
+    for (key_hash, expected) in [(third_key, &announcements[..]), (FIRST_KEY, &[])] {
+        request_feed(&mut cluster, key_hash, "north");
+        assert_eq!(take_announcements(&mut cluster, key_hash), expected);
+    }
+}
+
+#[test]
 fn change_with_one_invalid_key_changes_no_key() {
     let mut cluster = ReplicaCluster::start();
     let new_key = Digest([3; 32]);
