@@ -110,18 +110,26 @@ def test_import_ignores_no_column_that_may_be_an_end(cluster: Cluster) -> None:
         "有効期限",
         "Vendor date",
     ):
-        for cell in "03/04/2099", "2099-03-04T17:00:00+02:00", "4. März 2020", "46450":
+        for cell in "03/04/2099", "2099-03-04T17:00:00+02:00", "4. März 2020", "46450", "Mar-27":
             result = cluster.submit_change("robot import", write_file(name, cell), check=False)
             assert f'column "{name}" holds "{cell}"' in result.stderr
             assert (
                 f'--until-column "{name}". Otherwise pass --ignore-column "{name}"' in result.stderr
             )
+    file = write_file("Contract end,until", "2099-03-04,")
+    result = cluster.submit_change("robot import", file, check=False)
+    assert 'empty cells of column "until", or pass --until-column "Contract end"' in result.stderr
+    assert '--ignore-column "Contract end"' in result.stderr
     assert cluster.get_robot_statuses() == {}
+    file = write_file("Kaufdatum,until", "4.3.2024,2099-03-04")
+    assert "with an end" in cluster.run_qlease("robot import --dry-run", file).stdout
     for names, cells, options in [
         ("Purchase date", "2024-03-04", ""),
         ("Kaufdatum", "4.3.2024", "--ignore-column kaufdatum"),
         ("End effector,Assigned to", "gripper,Anna Maria Lee", ""),
-        ("Warranty end,until", "2099-03-04,", ""),
+        ("Warranty end,until", "2099-03-04,", "--ignore-column warranty_end"),
+        ("Kaufdatum,Mietende", "4.3.2024,", "--until-column Mietende"),
+        ("Purchase date,Modell,Seriennummer,FW,until", "2024-03-04,Gen 2,AMR-27,3.27,", ""),
     ]:
         result = cluster.run_qlease(f"robot import --dry-run {options}", write_file(names, cells))
         assert "1 new" in result.stdout and "with an end" not in result.stdout

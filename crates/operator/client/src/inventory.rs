@@ -4,6 +4,7 @@ mod csv_reader;
 mod csv_writer;
 mod dates;
 mod import;
+mod partial_dates;
 mod possible_ends;
 mod retired_keys;
 

@@ -56,10 +56,16 @@ pub fn parse_dated_inventory(bytes: &[u8], options: &DateOptions) -> Result<Inve
     let find_header = |text| find_header(text, options);
     let (header, records) = find_header(&text)?;
     let has_ends = header.indexes.contains_key(&Column::Until);
-    // `options.end_column` can displace a column that would have given the ends.
     let mut unread_columns = header.list_unknown_columns(options);
-    unread_columns.retain(|(_, name)| !has_ends || Column::from_name(name).is_some());
-    if let Some(ends) = find_possible_ends(&unread_columns, find_header(&text)?.1.flatten()) {
+    let mut end_index = header.indexes.get(&Column::Until).copied();
+    // `options.end_column` resolves the ambiguity, but can displace a column that would have given the ends.
+    if options.end_column.is_some() {
+        unread_columns.retain(|(_, name)| Column::from_name(name).is_some());
+        end_index = None;
+    }
+    let end_column = end_index.map(|index| (index, &header.names[index]));
+    let rows = find_header(&text)?.1.flatten();
+    if let Some(ends) = find_possible_ends(&unread_columns, end_column, rows) {
         return Err(CsvError::AmbiguousEnd(ends));
     }
     let end_records = find_header(&text)?.1.take_while(|_| has_ends).flatten();

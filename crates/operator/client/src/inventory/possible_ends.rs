@@ -1,7 +1,7 @@
 //! Finds the unknown columns of an inventory that may hold the ends of grants.
 //!
 //! A name in an unknown language does not say whether its dates are ends, and a robot that is enrolled
-//! without its end stays trusted. So the cells decide, by their digits alone. This accepts more forms than
+//! without its end stays trusted. So the cells decide, by their digits and month names. This accepts more forms than
 //! the reader of dates does, because a false alarm costs only an option. Under an English name of an end,
 //! every number counts.
 
@@ -10,19 +10,24 @@ use std::fmt;
 use csv::StringRecord;
 
 use super::normalize_column_name;
+use super::partial_dates::is_month_with_number;
 use crate::input::remove_invisible_characters;
 
-/// The normalized names, without "date", "at" or "on", of events that end no grant.
+/// The normalized names, without "date", "at" or "on", of events and values that end no grant.
 const OTHER_DATE_NAMES: &str = "purchase purchased bought order ordered delivery delivered manufacture \
     manufactured manufacturing build built install installed installation commissioning commissioned \
     created creation added updated lastupdated modified lastmodified lastseen lastservice lastmaintenance \
-    lastinspection start firmware firmwareversion softwareversion version serial serialnumber price";
+    lastinspection start firmware firmwareversion softwareversion version serial serialnumber price cell";
 
 const END_WORDS: &str = "end ends ending until till thru through validity validto validfor";
 
 /// The columns that may hold ends, each with its first such cell.
 #[derive(Debug)]
-pub struct PossibleEnds(Vec<Example>);
+pub struct PossibleEnds {
+    examples: Vec<Example>,
+    /// The name of the column from which the ends are read.
+    end_column_name: Option<String>,
+}
 
 #[derive(Debug)]
 struct Example {
@@ -35,16 +40,17 @@ struct Example {
 enum CellKind {
     /// It has no digit, or is a number that stands for no date.
     Text,
-    /// It has a day, a month and a year.
+    /// It has a day, a month and a year, or the name of a month and one of the others.
     Date,
     /// It is a date only if the column has no [`Self::OtherNumber`]: a month, a serial date or a Unix time.
     PossibleDate,
     OtherNumber,
 }
 
-/// Examines the `columns`, each an index and a name, of `rows`.
+/// Examines the `columns`, each an index and a name, of `rows`. A row with a value in `end_column` loses no end.
 pub(super) fn find_possible_ends(
     columns: &[(usize, &str)],
+    end_column: Option<(usize, &str)>,
     rows: impl Iterator<Item = (u64, StringRecord)>,
 ) -> Option<PossibleEnds> {
     let columns = columns.iter().filter(|(_, name)| !is_other_date_name(name));
@@ -56,6 +62,8 @@ pub(super) fn find_possible_ends(
         return None;
     }
     for (line, record) in rows {
+        let has_end = (end_column.and_then(|(index, _)| record.get(index)))
+            .is_some_and(|cell| cell.contains(char::is_alphanumeric));
         for ((index, name), has_end_name, column_kind, example) in &mut states {
             let Some(cell) = record
                 .get(*index)
@@ -73,6 +81,7 @@ pub(super) fn find_possible_ends(
                 (CellKind::OtherNumber, _) => {
                     (*column_kind, *example) = (CellKind::OtherNumber, None)
                 }
+                _ if has_end => {}
                 (kind @ CellKind::Date, _) | (kind @ CellKind::PossibleDate, CellKind::Text) => {
                     let (name, cell) = (name.to_string(), cell.into());
                     (*column_kind, *example) = (kind, Some(Example { line, name, cell }));
@@ -82,26 +91,32 @@ pub(super) fn find_possible_ends(
         }
     }
     let examples = Vec::from_iter(states.into_iter().filter_map(|(.., example)| example));
-    (!examples.is_empty()).then_some(PossibleEnds(examples))
+    (!examples.is_empty()).then(|| PossibleEnds {
+        examples,
+        end_column_name: end_column.map(|(_, name)| name.into()),
+    })
 }
 
 impl fmt::Display for PossibleEnds {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for Example { line, name, cell } in &self.0 {
+        for Example { line, name, cell } in &self.examples {
             write!(
                 formatter,
                 "line {line}: column {name:?} holds {cell:?}, which may be the end of the grant. "
             )?;
         }
-        let end_name = match &self.0[..] {
+        let end_name = match &self.examples[..] {
             [example] => format!("{:?}", example.name),
             _ => "NAME".into(),
         };
+        let alternative = (self.end_column_name.as_ref())
+            .map(|name| format!("copy them to the empty cells of column {name:?}, or "))
+            .unwrap_or_default();
         write!(
             formatter,
-            "A robot without an end is trusted indefinitely, so nothing is imported. To end the grants on those dates, pass --until-column {end_name}. Otherwise pass"
+            "A robot without an end is trusted indefinitely, so nothing is imported. To end the grants on those dates, {alternative}pass --until-column {end_name}. Otherwise pass"
         )?;
-        (self.0.iter())
+        (self.examples.iter())
             .try_for_each(|example| write!(formatter, " --ignore-column {:?}", example.name))
     }
 }
@@ -170,6 +185,13 @@ fn classify_cell(cell: &str) -> CellKind {
     if matches!(text.trim(), "0" | "-1") {
         return CellKind::Text;
     }
+    if is_month_with_number(&text) {
+        // Serial numbers have capitals too.
+        return match text.contains(char::is_uppercase) && !text.contains(char::is_lowercase) {
+            true => CellKind::PossibleDate,
+            false => CellKind::Date,
+        };
+    }
     let numbers = split_numbers(&text);
     // A time of day starts at the number before a colon.
     let time_index = (1..numbers.len()).find(|&index| numbers[index].prefix == ":");
@@ -202,6 +224,17 @@ fn classify_cell(cell: &str) -> CellKind {
         {
             true
         }
+        [first, second] if is_partial_date(first, second, text.trim()) => true,
+        [
+            Number {
+                digit_count: 8,
+                value: Some(value),
+                prefix: "",
+            },
+        ] if (2020..2100).contains(&(value % 10_000)) => {
+            let (first, second) = (value / 1_000_000, value / 10_000 % 100);
+            (1..=12).contains(&first.min(second)) && first.max(second) <= 31
+        }
         [year] if year.follows_word() && year.is_in_range(4, 2000, 2099) => year.is_full_year(),
         // Spreadsheets count days, and other programs seconds or milliseconds. The ranges are 2020 to 2100.
         _ => (text.trim().replace(',', ".").parse::<f64>()).is_ok_and(|value| {
@@ -214,6 +247,26 @@ fn classify_cell(cell: &str) -> CellKind {
         true => CellKind::PossibleDate,
         false => CellKind::OtherNumber,
     }
+}
+
+/// Returns whether `text`, which has these two numbers, is a month with a day or a short year. A version
+/// such as `3.27` or `22.04` is none.
+fn is_partial_date(first: &Number, second: &Number, text: &str) -> bool {
+    let is_month_and_year = first.is_month() && second.is_in_range(2, 20, 99);
+    let is_month_and_day =
+        first.is_month() && second.is_day() || first.is_day() && second.is_month();
+    let is_padded = first.digit_count == 2 && second.digit_count == 2;
+    let has_only_numbers = first.prefix.is_empty() && !text.contains(char::is_alphabetic);
+    has_only_numbers
+        && match second.prefix {
+            "/" => {
+                is_month_and_year || is_month_and_day && first.digit_count + second.digit_count > 2
+            }
+            "-" => is_padded && is_month_and_year,
+            "." if text.ends_with('.') => is_month_and_day,
+            "." => is_padded && is_month_and_year && text.starts_with('0'),
+            _ => false,
+        }
 }
 
 fn starts_with_date(numbers: &[Number]) -> bool {
@@ -256,7 +309,7 @@ mod tests {
         let rows = cells
             .iter()
             .map(|cell| (1, StringRecord::from(vec![*cell])));
-        find_possible_ends(&[(0, name)], rows).is_some()
+        find_possible_ends(&[(0, name)], None, rows).is_some()
     }
 
     #[test]
@@ -297,6 +350,13 @@ mod tests {
             "03/2027",
             "2027-03",
             "März 2027",
+            "MAR-27",
+            "03/27",
+            "03-27",
+            "03.27",
+            "31/3",
+            "31.3.",
+            "31032027",
         ] {
             assert!(
                 has_possible_end("Fin", &["", cell, "aucune", "0", "-1"]),
@@ -315,9 +375,35 @@ mod tests {
             for name in ["Contract end", "rentalEndDate", "Valid to", "Expiration"] {
                 assert!(has_possible_end(name, &["", cell, "12"]), "{name} {cell}");
             }
+        }
+        for cell in ["2027", "90d", "########"] {
             for name in ["End effector", "Assigned to", "Vendor"] {
                 assert!(!has_possible_end(name, &[cell]), "{name} {cell}");
             }
+        }
+    }
+
+    #[test]
+    fn month_name_with_one_number_is_found_under_any_name() {
+        let cells = "Mar-27;31-Mar;Mar 5;Mrz 27;4. März;janv.-27;déc-27;ene-27;set/27;gen-27;31 de marzo;\
+            paź.27;мар.27;31 марта;Şub.27;27年3月;3月31日;3월 31일;Mar '27";
+        for cell in cells.split(';') {
+            assert!(has_possible_end("Mietende", &["12", cell, "7"]), "{cell}");
+        }
+    }
+
+    #[test]
+    fn only_a_row_without_an_end_can_lose_one() {
+        for (rows, expected) in [
+            (&[["2027-03-04", "4.3.2028"], ["", ""]][..], false),
+            (&[["never", "4.3.2028"]], false),
+            (&[["2027-03-04", ""], ["", "4.3.2028"]], true),
+            (&[["2027-03-04", "46450"], ["", "46451"]], true),
+            (&[["2027-03-04", "12"], ["", "46451"]], false),
+        ] {
+            let records = rows.iter().map(|row| (1, StringRecord::from(row.to_vec())));
+            let ends = find_possible_ends(&[(1, "Fin")], Some((0, "until")), records);
+            assert_eq!(ends.is_some(), expected, "{rows:?}");
         }
     }
 
@@ -336,6 +422,12 @@ mod tests {
         ] {
             assert!(!has_possible_end("Notiz", &[cell]), "{cell}");
         }
+        let cells = "AMR-27;MiR-25;Gen 2;Gen-2;Gen10;Pro 25;LED-24;Spot 21;Mark 20;Juno-30;LD-90;1 set;Dock 12;\
+            Jan-1234;3.27;10.21;22.04;v1.2;1/2;20481234;Jan Novak 12";
+        for cell in cells.split(';') {
+            assert!(!has_possible_end("Notiz", &[cell]), "{cell}");
+        }
+        assert!(!has_possible_end("cell", &["mar-27"]));
         for name in [
             "Purchase date",
             "Date of purchase",
