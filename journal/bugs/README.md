@@ -25,7 +25,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (440)
+## Fixed (441)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -420,6 +420,7 @@ mechanism or the release that had it is gone.
 - [A read over a slow link reports no quorum while five replicas run](starved-connection-reports-no-quorum.md)
 - [A backup of the state verifies with keys that the trust bundle cannot authenticate](state-backup-of-earlier-epoch.md)
 - [`decision status` said that a proposal with too few approvals can never commit](status-calls-unapproved-proposal-final.md)
+- [`status` and `doctor` did not mention an unreconciled cell](status-omits-unreconciled-cell.md)
 - [A silent gateway behind a shared name hides the other's reports from the console](stopped-gateway-delays-console-modes.md)
 - [A suggestion in the console drops the other robots of its row](suggestion-drops-other-robots-of-row.md)
 - [After a recovery, `gateway-key withdraw --superseded` finds no superseded key](superseded-key-kept-after-recovery.md)

@@ -1,5 +1,6 @@
 """Restores a cell from a backup that lacks moves between cells."""
 
+import re
 import shutil
 from subprocess import CompletedProcess
 
@@ -60,6 +61,16 @@ def assert_reconciliation_required(operator: Operator, command: str) -> None:
     assert result.returncode != 0 and "cell reconcile" in result.stdout + result.stderr, result
 
 
+def list_reconciliation_hints(operator: Operator) -> list[str]:
+    """Returns each cell that `status`, and then `doctor`, says to reconcile."""
+    results = [
+        operator.run_qlease("status"),
+        operator.run_qlease("doctor", operator.config_file, check=False),
+    ]
+    output = "".join(result.stdout + result.stderr for result in results)
+    return re.findall(r"not reconciled.*`qlease cell reconcile --cell (\w+)`", output)
+
+
 def test_restored_cell_repeats_the_moves_that_its_backup_lacks(cells: Cells) -> None:
     north, south = cells["north"], cells["south"]
     (agent,) = north.start_agents("arriving")
@@ -108,6 +119,8 @@ def test_restored_cell_reinstates_no_robot_before_its_reconciliation(sandbox: Sa
     restore_cell(south, "south.archive", keeps_active_robots=False)
 
     assert_reconciliation_required(south, "robot reinstate leaving")
+    assert list_reconciliation_hints(cells) == ["south"] * 2
+    assert list_reconciliation_hints(south) == ["NAME"] * 2
     assert_reconciliation_required(cells, "robot reinstate --site south")
     assert_reconciliation_required(cells, "robot move staying --to-site north --to-zone dock")
     assert_reconciliation_required(cells, "site move south --to-cell north --prepare")
@@ -120,6 +133,7 @@ def test_restored_cell_reinstates_no_robot_before_its_reconciliation(sandbox: Sa
     assert south.get_robot_statuses() == {"leaving": "revoked", "staying": "revoked"}
 
     cells.run_qlease("cell reconcile --cell south --yes")
+    assert list_reconciliation_hints(cells) == []
     south.cut_wan()
     for replica in south.replicas:
         replica.kill_process()

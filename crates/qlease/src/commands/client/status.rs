@@ -5,8 +5,8 @@ use qlease_client::{ClusterHealth, DiskForecast};
 use super::fleet_session::{FleetSession, Section};
 use super::session::OperatorSession;
 use crate::commands::doctor::health::{
-    KEY_REFUSED_MESSAGE, check_availability, format_margin, list_alerts, list_disk_forecasts,
-    list_feed_warnings, list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, find_reconciliation_warning, format_margin,
+    list_alerts, list_disk_forecasts, list_feed_warnings, list_replica_problems,
 };
 use crate::exit_code::CommandError;
 use crate::terminal::{format_optional, format_table};
@@ -29,10 +29,12 @@ async fn read_status(session: &OperatorSession) -> anyhow::Result<Section> {
     if health.is_key_refused() {
         return Err(CommandError::Rejected(KEY_REFUSED_MESSAGE.into()).into());
     }
-    let (feed_warnings, alerts) = tokio::join!(
+    let (feed_warnings, mut alerts, reconciliation_warning) = tokio::join!(
         list_feed_warnings(&session.client, &health),
-        list_alerts(&session.client, &health)
+        list_alerts(&session.client, &health),
+        find_reconciliation_warning(&session.client, &health)
     );
+    alerts.extend(reconciliation_warning);
     session.print_warnings(&alerts);
     session.print_warnings(&feed_warnings);
     let disks = list_disk_forecasts(&session.client, &health).await;

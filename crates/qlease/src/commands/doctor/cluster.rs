@@ -7,8 +7,8 @@ use qlease_client::{Client, ClusterHealth};
 use qlease_config::OperatorConfig;
 
 use super::health::{
-    KEY_REFUSED_MESSAGE, check_availability, check_disk, format_margin, list_disk_forecasts,
-    list_feed_warnings, list_replica_problems,
+    KEY_REFUSED_MESSAGE, check_availability, check_disk, find_reconciliation_warning,
+    format_margin, list_disk_forecasts, list_feed_warnings, list_replica_problems,
 };
 use super::host::describe_round_trip;
 use super::operators::{find_lockout_warning, list_token_warnings};
@@ -57,6 +57,14 @@ pub(super) async fn check_cluster(
                 "Run `qlease operator list`.",
             );
         }
+    }
+    if let Some(warning) = find_reconciliation_warning(client, &health).await {
+        diagnosis.add_check(
+            "reconciliation",
+            Err(warning),
+            Severity::Warning,
+            "Run the command that is named above.",
+        );
     }
     for alert in super::health::list_alerts(client, &health).await {
         diagnosis.add_check(

@@ -38,6 +38,24 @@ pub async fn list_alerts(client: &Client, health: &ClusterHealth) -> Vec<String>
         .unwrap_or_else(|error| vec![format!("cannot read the alerts: {error}")])
 }
 
+/// Describes a restored cell that is not reconciled yet. Without a quorum, that cannot be read.
+pub async fn find_reconciliation_warning(
+    client: &Client,
+    health: &ClusterHealth,
+) -> Option<String> {
+    if !health.has_quorum {
+        return None;
+    }
+    let name = client.get_cell_name().map_or("NAME", |name| name.as_str());
+    match client.get_lineage().await {
+        Ok(lineage) if lineage.is_reconciled() => None,
+        Ok(_) => Some(format!(
+            "cell is restored and not reconciled, so no robot can be reinstated; an administrator of all cells must run `qlease cell reconcile --cell {name}`"
+        )),
+        Err(error) => Some(format!("cannot read the cluster's restores: {error}")),
+    }
+}
+
 /// Asks only the replicas that have just answered, so that no timeout is added.
 pub async fn list_disk_forecasts(client: &Client, health: &ClusterHealth) -> Vec<DiskForecast> {
     let replicas = health
