@@ -16,5 +16,5 @@ the product as it was then, and a later one may replace its design. The [manual]
 | Operator tools | [selection-and-submission](selection-and-submission.md), [id-lists](id-lists.md), [floor-plan](floor-plan.md), [resending-changes](resending-changes.md), [guarded-resend](guarded-resend.md), [robot-facts](robot-facts.md), [cell-commands](cell-commands.md), [cell-moves](cell-moves.md), [cell-switch](cell-switch.md), [operator-files](operator-files.md), [console](console.md), [cell-console](cell-console.md), [console-truthful-state](console-truthful-state.md), [console-intent](console-intent.md), [console-present-state](console-present-state.md), [shared-console](shared-console.md), [console-sessions](console-sessions.md), [audit-search](audit-search.md), [exposure](exposure.md), [diagnosis](diagnosis.md), [robot-metrics](robot-metrics.md), [past-states](past-states.md), [audit-stream](audit-stream.md), [console-search](console-search.md) |
 | Deployment and backups | [installation](installation.md), [monitoring-access](monitoring-access.md), [site-policy](site-policy.md), [ros2-inputs](ros2-inputs.md), [deployment-file](deployment-file.md), [cell-deployment](cell-deployment.md), [cell-clocks](cell-clocks.md), [upgrade-order](upgrade-order.md), [audit-and-backup](audit-and-backup.md), [exact-restore](exact-restore.md), [small-backups](small-backups.md), [restoring-revocations](restoring-revocations.md), [manual](manual.md) |
 | Test tools | [simulator](simulator.md), [simulated-planner](simulated-planner.md), [virtual-time](virtual-time.md), [network-emulation](network-emulation.md), [fault-injection](fault-injection.md), [checker](checker.md), [deterministic-simulation](deterministic-simulation.md), [model-coverage](model-coverage.md), [fuzzing-transfers](fuzzing-transfers.md), [ci-queue](ci-queue.md) |
-| Measurements | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [release-comparison](release-comparison.md), [cost-of-fixes](cost-of-fixes.md), [scale](scale.md), [scale-rehearsals](scale-rehearsals.md), [stall-at-scale](stall-at-scale.md), [stall-traffic](stall-traffic.md), [million-robots](million-robots.md), [where the time goes](where-the-time-goes.md), [stall-downloads](stall-downloads.md) |
+| Measurements | [baseline](baseline.md), [earlier-figures](earlier-figures.md), [release-comparison](release-comparison.md), [release-measurements](release-measurements.md), [cost-of-fixes](cost-of-fixes.md), [scale](scale.md), [scale-rehearsals](scale-rehearsals.md), [stall-at-scale](stall-at-scale.md), [stall-traffic](stall-traffic.md), [million-robots](million-robots.md), [where the time goes](where-the-time-goes.md), [stall-downloads](stall-downloads.md) |
 | Checks by models that did not write the code | [promise-check](promise-check.md), [combined-faults](combined-faults.md), [promise-check-cells](promise-check-cells.md), [final-checks](final-checks.md), [testing-of-fixes](testing-of-fixes.md), [changed-tests](changed-tests.md), [reproductions](reproductions.md), [stated-limits](stated-limits.md), [fault-tests](fault-tests.md), [code-review](code-review.md), [waits-and-retries](waits-and-retries.md), [layout-review](layout-review.md), [second-reading](second-reading.md), [second-reading-backups](second-reading-backups.md), [second-reading-block-log](second-reading-block-log.md), [second-reading-decision-path](second-reading-decision-path.md), [second-reading-feeds](second-reading-feeds.md), [second-reading-key-exchange](second-reading-key-exchange.md), [second-reading-key-proofs](second-reading-key-proofs.md), [second-reading-radio](second-reading-radio.md), [second-reading-last-changes](second-reading-last-changes.md), [second-reading-threat-model](second-reading-threat-model.md) |

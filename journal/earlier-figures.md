@@ -231,3 +231,20 @@ were Byzantine, and 2,880 robots in 24 sites saw 1,200 revocations in 4 s. Each 
 | p99 in the 10 s with the burst | 188 | 188 | 196 |
 | Degraded time in those 10 s | 0 | 0.009% | 0 |
 | Acknowledgement p99 in the burst (ms) | 2,130 | 2,867 | 2,441 |
+
+## Bursts of decisions on separate hosts, at `06a137ba`
+
+Seven four-core hosts used disks, BBR and an MTU of 60,000.
+One eight-core host sent each burst for 10 s. Runs are from three groups of hosts, without link-time optimization. No robot slowed down.
+
+| Offered a second | 5,000 (`throughput`) | 10,000 | 14,000 (`overload`) |
+|---|---|---|---|
+| Committed a second during the burst | 4,910 to 4,919 | 9,020 | 8,123 to 9,472 |
+| Acknowledgement p99, s (target 1.5 at 5,000) | 1.26, 1.29, 1.32, **1.58** | 1.95 | 5.8 to 7.9 |
+| Second operator's slowest, s (target 2) | 1.08 to 1.47 | 1.59 | 1.51, 1.56, 1.60, 1.88 |
+| Renewal p99, ms (target 300) | 49 to 70 | 76 | 80 to 104 |
+
+In the run that missed, a Byzantine replica lagged, which delays receipts by up to 500 ms.
+
+The slowest correct replica's ledger thread, at about 80 µs a decision, limits the rate. The block size caps it at 10,240 a second.
+A client sends seven copies, so 5,000 a second need 760 Mbit/s.

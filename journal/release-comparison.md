@@ -148,3 +148,32 @@ The benchmarks of [the manual](../docs/performance/gateway.md#capacity) followed
   chain, and reached 40,000 renewals a second, or 23%. These runs do not show that this case is gone.
 
 The 10,000-robot site and the signature suites were not repeated.
+
+## Version 0.5.0 at `51a3a68e`
+
+The four columns ran in turn on an idle 32-core machine, each with its own simulator, on the new seeds 9201, 9202 and 9203. The scenario is the reference workload on `warehouse`
+for 32 s: steady until 10 s, then 500 revocations in 5 s (a window of 8 s), and a stall of all replicas from 22 to 25 s. In the first two columns, replicas 1 and 4 sign stale
+state and equivocate. `6a42b68` has no Byzantine replicas, so the last two have none. No run had a violation, and no generator fell behind.
+
+| Figure | `93a7c78` | `51a3a68e` | `6a42b68` | `51a3a68e`, correct replicas |
+|---|--:|--:|--:|--:|
+| Worst site's renewal p99, steady, ms | 87, 76, 82 | 112, 114, 115 | 114, 115, 115 | 112, 113, 113 |
+| The incident's site, during it | 102, 98, 108 | 115, 108, 116 | 114, 113, 113 | 77, 114, 75 |
+| Degraded, steady, % (0 at the incident's site, during it) | 0, 0, 0 | 0, 0, 0 | 0, 0, 0.0008 | 0, 0, 0 |
+| Limited, steady, % | 3.1, 3.0, 3.2 | 2.7, 2.7, 2.7 | | 2.7, 2.6, 2.7 |
+| Frames per robot-second, steady | 11.5, 9.7, 11.3 | 7.8, 7.5, 7.8 | 23.9, 23.7, 24.0 | 7.8, 7.4, 7.7 |
+| Airtime, steady, µs per robot-second | 2,198; 1,740; 2,173 | 1,111; 992; 1,096 | | 1,094; 973; 1,074 |
+| The incident's site, during it | 3,444; 3,569; 3,444 | 1,327; 1,364; 1,345 | | 1,338; 1,356; 1,327 |
+| Radio, steady, kB/s | 6.6, 4.8, 6.5 | 2.0, 1.5, 2.0 | 10.0, 9.8, 10.0 | 2.0, 1.5, 1.9 |
+| The incident's site, during it | 10.2, 10.8, 10.2 | 2.6, 2.8, 2.7 | 9.8, 9.8, 9.8 | 2.7, 2.7, 2.6 |
+| Contact to trust p99, steady, ms | 99, 98, 101 | 91, 92, 91 | 74, 74, 75 | 92, 91, 93 |
+| Submission to distrust p99, ms | 379, 387, 385 | 195, 197, 196 | 2,884; 2,834; 2,818 | 178, 181, 199 |
+| Acknowledgement p99, ms | 1,071; 1,070; 1,069 | 1,073; 1,073; 1,073 | 874, 872, 872 | 1,057; 1,057; 1,057 |
+| Recovery from the stall, ms | 860, 890, 830 | 120, 150, 110 | 450, 430, 370 | 250, 280, 600 |
+| Degraded from 22 to 32 s, % | 5.4, 5.1, 4.2 | 3.4, 3.3, 3.5 | 5.1, 5.2, 5.3 | 3.4, 3.4, 3.4 |
+| Robot CPU, µs/s | 217, 233, 231 | 212, 210, 222 | 204, 190, 210 | 217, 203, 224 |
+| Server CPU, µs per renewal | 743, 822, 771 | 1,119; 1,123; 1,130 | 453, 430, 452 | 1,152; 1,051; 1,141 |
+| CPU of all gateways, cores | 1.10, 1.21, 1.15 | 1.81, 1.80, 1.83 | 0.45, 0.42, 0.44 | 1.92, 1.75, 1.91 |
+
+Against `93a7c78`, airtime and the time to distrust have halved, and recovery is seven times as fast. The steady renewal p99 is about 30 ms worse and misses its target of 95.
+The gateways use 57% more CPU time. The baseline's recovery does not wait for trust in neighbours.
