@@ -25,7 +25,7 @@ mechanism or the release that had it is gone.
 - [A short router queue makes renewals miss P5](short-uplink-queue-delays-renewals.md)
 - [A robot matches no detection while its clock slews fast](slew-ends-matches.md)
 
-## Fixed (441)
+## Fixed (442)
 
 - [Switched-off robots used up all key exchanges](absent-robots-starve-key-exchange.md)
 - [Robots on a gateway that `operator.toml` lacked counted as silent](added-gateway-makes-robots-silent-for-operator.md)
@@ -260,6 +260,7 @@ mechanism or the release that had it is gone.
 - [`--out` overwrites the console's token](out-option-destroys-console-token.md)
 - [`--out` overwrote private keys and replaced symbolic links](out-option-destroys-key-or-link.md)
 - [One gateway's crash ends leases after a period of long round trips](overload-delays-gateway-failover.md)
+- [A replica whose block is overtaken by the epoch change sends no closing](overtaken-replica-sends-no-closing.md)
 - [After an overload, one lying gateway keeps a robot without a lease](paced-robot-never-leaves-primary.md)
 - [A connection stalled for good after a brief loss of its route](pacer-stalls-feeds-after-route-loss.md)
 - [`status` says that robots slow down during a partition, but they keep their leases](partition-reported-as-slowing-robots.md)

@@ -18,6 +18,8 @@ pub struct ReplicaOutput {
     pub attestations: Vec<(WallTime, VerifiedAttestation)>,
     /// The same for the values of replaced headers.
     pub overlap_attestations: Vec<(WallTime, VerifiedAttestation)>,
+    /// The next epoch of each closing that the gateway received.
+    pub closing_epochs: Vec<Epoch>,
     /// The gateway's other messages, except changes to a new epoch.
     pub other_feed_messages: Vec<FeedMessage>,
     /// What further subscribers received, with the fingerprint of each one's key.
@@ -158,7 +160,9 @@ impl ReplicaCluster {
                     self.bundle = bundle.clone();
                 }
             }
-            FeedMessage::NextBundle { .. } => {}
+            FeedMessage::NextBundle { outline, closing } => {
+                output.closing_epochs.extend(closing.map(|_| outline.epoch));
+            }
             message => output.other_feed_messages.push(message),
         }
     }

@@ -96,20 +96,29 @@ impl Reconfiguration {
         self.epochs
             .load_log_bundles(&*context.storage.open_view()?)?;
         self.update_key_store(context);
-        let Some((bundle, next_bundle)) = self.epochs.find_transition(log_epoch) else {
+        let Some((epoch, closing)) = self.publish_closing(context, log_epoch) else {
             return Ok(None);
         };
-        let Some(key) = self.keys.find_key(bundle, context.options.id) else {
-            return Ok(None);
-        };
-        let (id, epoch) = (context.options.id, bundle.epoch);
+        Ok(self.handle_closing(context, context.options.id, epoch, closing))
+    }
+
+    /// Signs the closing of the epoch before `next_epoch` and sends it to the gateways, unless that
+    /// epoch's key is erased. Signing must be suspended.
+    fn publish_closing(
+        &mut self,
+        context: &mut Context,
+        next_epoch: Epoch,
+    ) -> Option<(Epoch, Closing)> {
+        let (bundle, next_bundle) = self.epochs.find_transition(next_epoch)?;
+        let id = context.options.id;
+        let key = self.keys.find_key(bundle, id)?;
         let closing = ClosingStatement::new(bundle, id, next_bundle.compute_hash()).sign(&key);
         (context.events).push_back(LedgerEvent::EpochClosed(
             next_bundle.clone(),
             closing.clone(),
         ));
-        self.own_closing = Some((epoch, closing.clone()));
-        Ok(self.handle_closing(context, id, epoch, closing))
+        self.own_closing = Some((bundle.epoch, closing));
+        self.own_closing.clone()
     }
 
     pub(super) fn handle_closing(
@@ -279,6 +288,11 @@ impl Reconfiguration {
             .map(|(id, _)| id)
             .collect();
         announce_change(context, closed_epoch, change);
+        // A peer's change can overtake the block. Gateways need the closing of every correct
+        // replica, and `update_key_store` erases its key.
+        if self.own_closing.as_ref().map(|(epoch, _)| *epoch) < Some(closed_epoch) {
+            self.publish_closing(context, closed_epoch.next());
+        }
         self.update_key_store(context);
         Ok(replaced_ids)
     }

@@ -59,6 +59,23 @@ fn r11_rotation_erases_old_keys_and_hardly_interrupts_attestation() {
 }
 
 #[test]
+fn r11_replica_that_receives_the_change_before_the_block_sends_gateways_its_closing() {
+    let mut cluster = ReplicaCluster::start();
+    cluster.filter = Box::new(|_, receiver, message| {
+        receiver != 6 || matches!(message, PeerMessage::EpochChange(_))
+    });
+    cluster.decide_command(create_rotation(0));
+    cluster.run_millis(1000);
+    assert_eq!(cluster.outputs[6].closing_epochs, [Epoch(1)]);
+
+    cluster.remove_filter();
+    cluster.wait_until_attesting(&[6]);
+    for output in &cluster.outputs {
+        assert_eq!(output.closing_epochs, [Epoch(1)]);
+    }
+}
+
+#[test]
 fn r11_receipt_delay_starts_after_five_closings_even_across_a_restart() {
     let mut cluster = ReplicaCluster::start();
     // Each replica has its own closing and those of three peers.
