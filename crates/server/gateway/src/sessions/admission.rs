@@ -119,8 +119,7 @@ impl RobotAdmission {
         let gateway_delay = sender.overload_advice.queue_delay.to_duration();
         let delay = (self.measure_delay(now, sender, sync)).saturating_sub(2 * gateway_delay);
         let uplink_delay = self.uplink.map_or(Duration::ZERO, |uplink| uplink.excess);
-        let is_shared =
-            (self.access_point.as_ref()).is_some_and(|(_, held)| held.get_estimate().is_shared);
+        let is_shared = self.is_channel_shared();
         if now >= self.next_sample_time {
             self.path.record_sample(delay);
         }
@@ -236,6 +235,10 @@ impl RobotAdmission {
                 })
     }
 
+    fn is_channel_shared(&self) -> bool {
+        (self.access_point.as_ref()).is_some_and(|(_, held)| held.get_estimate().is_shared)
+    }
+
     fn has_delayed_sample(&self) -> bool {
         (self.samples.iter()).any(|sample| 2 * sample.to_duration() >= IDLE_PEAK_MAX)
     }
@@ -291,7 +294,12 @@ impl RobotAdmission {
             .and_then(|previous| (sync.timestamp).compute_age_at(previous.predict_timestamp(now)))
             .unwrap_or_default();
         let reported = sync.radio.queue_delay.to_duration();
-        let is_confirmed = 2 * excess < QUEUE_DELAY_MIN || 2 * reported >= excess;
+        // A backup gateway gets no reports. If it dropped the `excess` of a longer path, the reports after a
+        // change of the primary would show a queue in the downlink. `PathDelay` subtracts a small group's.
+        let is_possible_path =
+            reported.is_zero() && 2 * excess <= SYNC_PERIOD_MAX && !self.is_channel_shared();
+        let is_confirmed =
+            2 * excess < QUEUE_DELAY_MIN || 2 * reported >= excess || is_possible_path;
         let (excess, confirmed_at) = match previous.filter(|_| !is_confirmed) {
             Some(previous) if 2 * previous.excess.abs_diff(excess) >= QUEUE_DELAY_MIN => {
                 (excess, now)

@@ -150,6 +150,22 @@ fn few_robots_shed_no_proofs_on_a_longer_path_with_jitter() {
 }
 
 #[test]
+fn few_robots_shed_nothing_after_changing_to_a_backup_gateway_on_a_longer_path() {
+    // A backup gateway gets timestamps, but no reports of the round trip.
+    let (mut fleet, _) = run_delays(8, |robot| match robot {
+        0..4 => ("a", Delay::Timestamp(150)),
+        _ => ("b", Delay::BothWays(0)),
+    });
+    for _ in 0..8 {
+        let levels = run_period(&mut fleet, |robot| match robot {
+            0..4 => ("a", Delay::JitteryPath(150)),
+            _ => ("b", Delay::BothWays(0)),
+        });
+        assert_eq!(levels, [Shedding::Nothing; ROBOT_COUNT as usize]);
+    }
+}
+
+#[test]
 fn backlog_after_a_silence_sheds_proofs_only_if_it_lasts() {
     let (mut fleet, _) = run_delays(1, |_| ("a", Delay::BothWays(0)));
     fleet.take_deliveries(2000);
