@@ -65,7 +65,7 @@ and the removed assertions of unit tests. It did not read the benchmarks, the sc
 | The simulated operator's site of a robot | From acknowledged moves | Also from three equal reads, after a move was pruned unacknowledged | As strict: three include a correct replica, and no other case changes. |
 | The last request of the fuzz target `flow_control.rs` | Chunk 40 | A chunk that no step requests | Justified: the budget for repeated content may delay chunk 40. |
 | The code mutant `vote-before-staged-block` | Removes one wait | Removes both | Justified if each wait suffices alone. The first has its own mutant, `tasks-out-of-order`, and the second has none. |
-| An import with `Warranty end` beside an empty `until`, or `Mar-27` under `Vendor` | Is accepted | Is refused without an option | Stricter: the tests asserted [the bug](bugs/import-ignores-abbreviated-ends.md). Only the change's author has checked this row. |
+| An import with `Warranty end` beside an empty `until`, or `Mar-27` under `Vendor` | Is accepted | Is refused without an option | Stricter: the tests asserted [the bug](bugs/import-ignores-abbreviated-ends.md). A second reader agrees. |
 
 ## The proxy's tests
 
