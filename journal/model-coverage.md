@@ -44,6 +44,13 @@ A seed costs 0.30 to 0.38 s of a core on a machine with twice as many tasks as c
 The profile is flat: copying takes 8%, the allocator 12%, the generation of FN-DSA keys about 12%, and no other function over 4%. `mimalloc` gained nothing:
 20 seeds took 6.0 to 6.3 s with it and 6.0 s without, in three simultaneous pairs. So nothing was optimized.
 
+### One locked replica among five voters
+
+Seed 7,065,622 of `726ee916` committed no block for 20 s. It violated no promise of safety. Two replicas had lost their disks, so a block needed all five others. One of those
+had locked a value in round 0 that no other had, and voted nil for every later one. In round 4 it proposed its value, but two restarted replicas had already voted nil.
+Its next turn was round 11, and round 10 began 17 s after the repairs, because the timeouts grow. Round 11 would probably commit, which we did not run.
+This is not fixed, and has no test but that seed.
+
 ## Formal model
 
 | Rule | Before | Now |
