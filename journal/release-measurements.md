@@ -47,12 +47,13 @@ Alone, the reference workload had [none of their outliers](release-comparison.md
 | `proposers=withhold_signatures` | 0, 35.78, 0 |
 
 A late generator does not explain every miss. Recovery on `lan` took 1,160 and 1,560 ms with a generator under 1% late, against 790 to 810 in version 0.3.0, and one recovery on `warehouse`
-took 1,980 ms. A killed gateway slowed 9 robots and 1. We did not isolate the causes.
+took 1,980 ms. A killed gateway slowed 9 robots and 1. We did not isolate the causes. Three further runs of `5c0bd4b4`, one at a time on 16 cores of a loaded machine,
+showed both again: recovery on `lan` took 60 and 1,900 ms (seeds 9201 and 9203), and the killed gateway slowed 2 robots (seed 9201).
 
 ## Other runs
 
 - `large-site` at `92a432c3`, directly before the run of `b31f21f2` and with the same seed, had a p99 of 122, 178, 92 and 102 ms. So the bad run of `3d748275`, with 4.5% degraded time before the kill and 11.7% after it, was probably its host's.
-- The C peer check took 139 ns at `b2db7cbb` and 134 at `3d748275`, because the slew check had added three clock reads. `3b0632f4` removed them. The socket's check took 104 and 99 µs in those runs, and the agent 16.9 and 17.1 MiB.
+- The C peer check took 139 ns at `b2db7cbb` and 134 at `3d748275`, because the slew check had added three clock reads. `3b0632f4` usually skips them. The socket's check took 104 and 99 µs in those runs, and the agent 16.9 and 17.1 MiB.
 - We kept only the end of the output of both failed capacity runs, so their p99 with 200,000 robots is lost. The second one's verifying robots had 530 ms.
 - Recovery from overload is the time until under 1% is degraded. With eight threads, 4 to 9% were degraded again 5 s after the half-core period.
 - A first run with 300 epochs reached our timeout of 240 s. The test needs 247.
