@@ -114,3 +114,7 @@ The [promise check](promise-check-cells.md), the [models, seeds and fuzzing](mod
 | `cargo install --git`, also without `--locked`, and the README's commands in an empty directory | 0f301331 | 4,000 robots ran, and the revocation was acknowledged. |
 | `soak.toml` with 400 robots | 257bec42 | 1,500 decisions, all acknowledged, and no violation |
 | `.ci/run` | b31f21f2 | 751 of 755 jobs passed. Two tests had not followed a changed refusal and a changed sentence of the runbook. The others were the renewals during key rotations, and the jittery path. |
+| `.ci/run` | 3ea3db95 | All 756 jobs passed, in 972 s without a rebuild. |
+| `testing/upgrade/run-playbook` | 3ea3db95 | 118 decisions, none failed or lost. Robots were slow once, for 1.3 s. |
+| The promise check across cells, seed 22, for 300 s with 400 robots | 3ea3db95 | No violation |
+| `testing/audit/run 9504`, with 4,000 robots | 3ea3db95 | No violation, P5 included |

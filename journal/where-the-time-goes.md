@@ -154,6 +154,7 @@ Sites on undisturbed hosts missed too, so the cause is at the replicas.
 
 - **The hosts are the likely cause, but this is not proved.** The rehearsal also drew a disturbed replica host, so neither run is a clean control. The consensus crate did not
   change between the commits, and the replica's attester and the gateway's subscriber changed only in their names and backoff type.
+- **Recovery also has a [regression](bugs/small-site-recovers-late.md) of its own,** which one machine reproduces.
 - **A slow correct replica is a third fault.** Every block and lease needs it. When blocks are late, R8 stops the attestation of sites with a waiting revocation: 13 to 16 of them after the stall.
 - **The attester has no reserve while a million robots boot.** Time signatures kept it 80 to 100% busy for about 10 s even at 257bec42. On the disturbed hosts that lasted into the first 6 s of the
   measurement, which has its highest steady latency. Signing the time on another thread was not tried.
