@@ -27,6 +27,7 @@ All robots share a channel on which a datagram takes up to 80 ms. An average see
 | 6,000 from 6,300,000, 2,000 from 0, and 300 with cells | The cores of `ddf43459` | All pass |
 | 6,000 from 6,400,000 | `a6915f1f` | All pass |
 | 6,000 from 6,500,000 | `51a3a68e` | Stopped after 270 s, without a failure until then |
+| 100,000 from 7,000,000 | `726ee916` | **1 fails:** [a late recovery](#one-locked-replica-among-five-voters). Trust outlasted an acknowledgement by at most 2,199 ms. |
 
 No seed violated P1 to P4. All failures were of the recovery:
 
